@@ -3,6 +3,7 @@ package io.minitable.cli;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.lab.check.CheckCommand;
 import io.minitable.lab.failures.FailureBenchCommand;
+import io.minitable.lab.history.ExcerptCommand;
 import io.minitable.lab.panel.PanelBenchmark;
 import io.minitable.lab.workload.ReportCommand;
 import io.minitable.lab.workload.WorkloadCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             WorkloadCommand.class,
             ReportCommand.class,
             CheckCommand.class,
+            ExcerptCommand.class,
             WriteBenchCommand.class,
             FailureBenchCommand.class,
             SimulateCommand.class,

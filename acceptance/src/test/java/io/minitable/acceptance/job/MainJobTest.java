@@ -6,13 +6,17 @@ import static org.awaitility.Awaitility.await;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.lab.check.Checker;
 import io.minitable.lab.check.Verdict;
+import io.minitable.lab.history.ExcerptCommand;
 import io.minitable.lab.workload.Measurements;
 import io.minitable.lab.workload.Plan;
 import io.minitable.lab.workload.Target;
 import io.minitable.lab.workload.Workload;
+import io.minitable.node.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,5 +48,54 @@ class MainJobTest {
         assertThat(verdict.counted("estimates")).isGreaterThanOrEqualTo(240);
         assertThat(verdict.counted("pairs of nested samples")).isPositive();
         assertThat(measured.counted(Measurements.FAILED_WRITES)).isZero();
+    }
+
+    @Test
+    void eachPartChecksItsOwnKeysAndTheirExcerptsCheckThePanels(@TempDir Path dir) throws IOException, SQLException {
+        Workload first = part(0, dir.resolve("0"));
+        Workload second = part(1, dir.resolve("1"));
+        first.create();
+        first.load();
+        second.load();
+        try (Workload.Run run = first.start();
+                Workload.Run other = second.start()) {
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> Stream.of(run, other)
+                            .allMatch(each -> each.measurements()
+                                            .total(Measurements.ANSWER_AGE)
+                                            .getTotalCount()
+                                    >= 60));
+        }
+        first.verify();
+        second.verify();
+
+        Path excerpts = dir.resolve("excerpts");
+        for (Path history : List.of(dir.resolve("0"), dir.resolve("1"))) {
+            Verdict own = Checker.of(List.of(history), Checker.Scope.OWN_KEYS).verdict();
+            assertThat(own.faults()).as(own.toString()).isEmpty();
+            assertThat(own.counted("sample rows")).isGreaterThan(400);
+            assertThat(Checker.check(history).faults()).containsExactly(Verdict.Fault.WRONG_ESTIMATE);
+            assertThat(Commands.of(new ExcerptCommand())
+                            .execute("--up-to=1%", "--into=" + excerpts, history.toString()))
+                    .isZero();
+        }
+        Verdict panels = Checker.check(excerpts);
+        assertThat(panels.faults()).as(panels.toString()).isEmpty();
+        assertThat(panels.counted("estimates")).isPositive();
+    }
+
+    private static Workload part(int part, Path history) throws IOException {
+        Plan plan = Plan.of(
+                "--table=shared_job",
+                "--seed=2",
+                "--rows=10000",
+                "--rate=500",
+                "--tablets=3",
+                "--analysts=6",
+                "--refresh-seconds=1",
+                "--probe-millis=200",
+                "--parts=2",
+                "--part=" + part);
+        return new Workload(Target.of(TestCluster.shared().local()), plan, history);
     }
 }

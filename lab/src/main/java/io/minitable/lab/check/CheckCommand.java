@@ -1,6 +1,5 @@
 package io.minitable.lab.check;
 
-import io.minitable.core.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,21 +18,18 @@ public final class CheckCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "DIR", description = "The folders that the workload wrote.")
     private List<Path> dirs = List.of();
 
-    @Option(names = "--parts", paramLabel = "N", description = "Share the sample reads among N checkers.")
-    private int parts = 1;
-
-    @Option(names = "--part", paramLabel = "I", description = "Which of them this is, from 0.")
-    private int part;
+    @Option(
+            names = "--own-keys",
+            description =
+                    "The folders are of only some parts of a workload: leave out the panels, which cover all keys.")
+    private boolean ownKeys;
 
     @Option(names = "--max-write-seconds", paramLabel = "S", description = "Also fail if any write took longer.")
     private @Nullable Integer maxWriteSeconds;
 
     @Override
     public Integer call() throws IOException {
-        if (part < 0 || part >= parts) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error("--part must be at least 0 and below --parts");
-        }
-        Checker checker = Checker.of(dirs, new Checker.Share(part, parts));
+        Checker checker = Checker.of(dirs, ownKeys ? Checker.Scope.OWN_KEYS : Checker.Scope.WHOLE_TABLE);
         if (maxWriteSeconds != null) {
             checker.requireWritesWithin(Duration.ofSeconds(maxWriteSeconds));
         }

@@ -38,30 +38,28 @@ public final class Checker {
     private final Map<Long, ClockedEvents> byClock = new ConcurrentHashMap<>();
     private final Interner<String> texts =
             Interners.newBuilder().concurrencyLevel(64).build();
-    private final Share share;
+    private final Scope scope;
 
-    /** The sample reads that one of several checkers takes. Each of them needs all the writes. */
-    public record Share(int index, int count) {
-        public static final Share ALL = new Share(0, 1);
-
-        boolean includes(Event.SampleRead read) {
-            return Math.floorMod(read.stamp().start(), count) == index;
-        }
+    /** Which keys' writes the history has. */
+    public enum Scope {
+        WHOLE_TABLE,
+        /** Those of some parts of a workload, which is enough for all their reads but panels. */
+        OWN_KEYS
     }
 
-    public Checker(Share share) {
-        this.share = share;
+    public Checker(Scope scope) {
+        this.scope = scope;
     }
 
-    public static Checker of(List<Path> dirs, Share share) throws IOException {
-        Checker checker = new Checker(share);
+    public static Checker of(List<Path> dirs, Scope scope) throws IOException {
+        Checker checker = new Checker(scope);
         History.read(dirs, checker::add);
         return checker;
     }
 
     /** Checks the whole history in a folder. */
     public static Verdict check(Path dir) throws IOException {
-        return of(List.of(dir), Share.ALL).verdict();
+        return of(List.of(dir), Scope.WHOLE_TABLE).verdict();
     }
 
     /** Any thread may add events, in any order. */
@@ -111,8 +109,10 @@ public final class Checker {
         }
         if (read instanceof Listing listing) {
             listings.add(listing);
-        } else if (read instanceof Estimate estimate && share.includes(estimate)) {
+        } else if (read instanceof Estimate estimate && scope == Scope.WHOLE_TABLE) {
             estimates.add(estimate);
+        } else {
+            verdict.count("estimates left unchecked, as they cover other parts' keys", 1);
         }
     }
 
@@ -141,7 +141,7 @@ public final class Checker {
                 .forEach(rows -> rows.forEach(this::reveal));
         Model model = new Model(keys.values());
         checkSource(model);
-        listings.parallelStream().filter(share::includes).forEach(new ListingCheck(model, verdict)::check);
+        listings.parallelStream().forEach(new ListingCheck(model, verdict)::check);
         NestingCheck.check(listings, verdict);
         if (!estimates.isEmpty()) {
             List.copyOf(estimates).parallelStream()

@@ -15,6 +15,8 @@ import java.util.function.Predicate;
  * @param oneIn of the other keys, one in this many is covered too
  */
 public record Coverage(String percent, int oneIn) {
+    static final int NO_OTHERS = 0;
+
     private static final BigDecimal HASHES_A_PERCENT =
             BigDecimal.TWO.pow(Long.SIZE).movePointLeft(2);
 
@@ -35,7 +37,8 @@ public record Coverage(String percent, int oneIn) {
         long last = lastHash(percent);
         return key -> {
             long hash = hash(key);
-            return Long.compareUnsigned(hash, last) <= 0 || Long.remainderUnsigned(hash, oneIn) == 0;
+            return Long.compareUnsigned(hash, last) <= 0
+                    || (oneIn != NO_OTHERS && Long.remainderUnsigned(hash, oneIn) == 0);
         };
     }
 }

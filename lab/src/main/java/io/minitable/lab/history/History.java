@@ -46,17 +46,37 @@ public final class History {
         find(dirs, SUFFIX).parallelStream().forEach(file -> read(file, reader));
     }
 
-    private static void read(Path file, BiConsumer<Event.Header, Event> reader) {
-        try (MappingIterator<Event> events =
-                JSON.readerFor(Event.class).readValues(new GZIPInputStream(Files.newInputStream(file), 1 << 16))) {
-            if (!(events.nextValue() instanceof Event.Header header && header.format() == Event.Header.FORMAT)) {
-                throw new IOException("it is not a history of format " + Event.Header.FORMAT);
-            }
+    static void read(Path file, BiConsumer<Event.Header, Event> reader) {
+        try (MappingIterator<Event> events = open(file)) {
+            Event.Header header = header(events);
             while (events.hasNextValue()) {
                 reader.accept(header, events.nextValue());
             }
         } catch (IOException unreadable) {
-            throw new UncheckedIOException(new IOException(file + ": " + unreadable.getMessage(), unreadable));
+            throw naming(file, unreadable);
         }
+    }
+
+    static Event.Header header(Path file) {
+        try (MappingIterator<Event> events = open(file)) {
+            return header(events);
+        } catch (IOException unreadable) {
+            throw naming(file, unreadable);
+        }
+    }
+
+    private static Event.Header header(MappingIterator<Event> events) throws IOException {
+        if (events.nextValue() instanceof Event.Header header && header.format() == Event.Header.FORMAT) {
+            return header;
+        }
+        throw new IOException("it is not a history of format " + Event.Header.FORMAT);
+    }
+
+    private static MappingIterator<Event> open(Path file) throws IOException {
+        return JSON.readerFor(Event.class).readValues(new GZIPInputStream(Files.newInputStream(file), 1 << 16));
+    }
+
+    private static UncheckedIOException naming(Path file, IOException cause) {
+        return new UncheckedIOException(new IOException(file + ": " + cause.getMessage(), cause));
     }
 }

@@ -28,7 +28,11 @@ public final class Recorder implements AutoCloseable {
     private final Event.Header header;
 
     public Recorder(Path dir, Coverage coverage) throws IOException {
-        header = new Event.Header(Event.Header.FORMAT, CLOCK, coverage);
+        this(dir, new Event.Header(Event.Header.FORMAT, CLOCK, coverage));
+    }
+
+    Recorder(Path dir, Event.Header header) throws IOException {
+        this.header = header;
         Path file = Files.createTempFile(Files.createDirectories(dir), "history-", History.SUFFIX);
         Thread.ofPlatform().name("recorder").daemon().start(() -> writeTo(file));
     }

@@ -37,7 +37,7 @@ final class Analysts implements AutoCloseable {
                 .map(rate -> new ReaderPool(target, plan, rate.toString()))
                 .toList();
         this.probes = new ReaderPool(target, plan, "off");
-        this.probedRanges = Verification.ranges(plan, crawl, PROBED_ROWS);
+        this.probedRanges = Verification.ranges(plan, crawl, PROBED_ROWS, 1);
     }
 
     /** Refreshes one analyst's dashboard until the schedule ends. A slow refresh does not put off the next one's clock. */
@@ -74,9 +74,12 @@ final class Analysts implements AutoCloseable {
         }
     }
 
-    /** Lists a random range of keys in every ready sample, again and again until the schedule ends. */
+    /** Lists a random range of this part's keys in every ready sample, taking turns with the other parts. */
     void probe(Schedule schedule) {
-        while (schedule.awaitTurn(Recorder.nowMicros() + plan.probeMillis * 1_000L)) {
+        long pauseMicros = plan.probeMillis * 1_000L;
+        for (long due = schedule.startMicros() + pauseMicros * (plan.part + 1);
+                schedule.awaitTurn(due);
+                due = Recorder.nowMicros() + pauseMicros * plan.parts) {
             Event.Keys keys = probedRanges.get(ThreadLocalRandom.current().nextInt(probedRanges.size()));
             try {
                 probes.use(reader -> reader.listTogether(reader.readyRates(), keys))

@@ -6,6 +6,7 @@ import io.minitable.lab.workload.Crawler.Intent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,6 +17,8 @@ import java.util.random.RandomGenerator;
 final class Churn {
     private static final int LOAD_BATCH = 1_000;
     private static final int WRITES_A_READ = 10;
+    /** Waking up for each write would cost more than making it. The delay counts in the write's latency. */
+    private static final long MIN_WAKE_INTERVAL_MICROS = 500;
 
     private final Plan plan;
     private final Crawl crawl;
@@ -37,7 +40,7 @@ final class Churn {
             for (long index = first; index < Math.min(first + LOAD_BATCH, plan.ownRows()); index++) {
                 batch.add(fetch(index, Operation.PUT, now - random.nextLong(Crawl.HISTORY.toNanos() / 1_000), random));
             }
-            crawler.write(batch, now);
+            crawler.write(batch, _ -> now);
         }
     }
 
@@ -45,18 +48,24 @@ final class Churn {
     void run(Crawler crawler, Schedule schedule) {
         RandomGenerator random = crawler.random();
         double intervalMicros = 1e6 * plan.batch * plan.clients * plan.parts / plan.mutationsPerSecond;
+        double phase = random.nextDouble();
+        LongUnaryOperator dueMicros =
+                write -> schedule.startMicros() + (long) ((phase + Math.floorDiv(write, plan.batch)) * intervalMicros);
         long writes = 0;
-        double due = schedule.startMicros() + random.nextDouble() * intervalMicros;
-        for (; schedule.awaitTurn((long) due); due += intervalMicros) {
-            List<Intent> batch = new ArrayList<>(plan.batch);
-            for (int i = 0; i < plan.batch; i++) {
-                batch.add(next((long) due, random));
-                if (++writes % WRITES_A_READ == 0) {
+        long wokeMicros = 0;
+        while (schedule.awaitTurn(Math.max(dueMicros.applyAsLong(writes), wokeMicros + MIN_WAKE_INTERVAL_MICROS))) {
+            wokeMicros = Recorder.nowMicros();
+            long first = writes;
+            List<Intent> batch = new ArrayList<>();
+            while (dueMicros.applyAsLong(writes) <= wokeMicros && batch.size() < Math.max(LOAD_BATCH, plan.batch)) {
+                long due = dueMicros.applyAsLong(writes++);
+                batch.add(next(due, random));
+                if (writes % WRITES_A_READ == 0) {
                     crawler.read(
-                            crawl.site(plan.pageNumber(existingPage(random))).url(), (long) due);
+                            crawl.site(plan.pageNumber(existingPage(random))).url(), due);
                 }
             }
-            crawler.write(batch, (long) due);
+            crawler.write(batch, index -> dueMicros.applyAsLong(first + index));
         }
     }
 

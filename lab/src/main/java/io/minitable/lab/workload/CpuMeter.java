@@ -6,10 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Counts the CPU time that a local cluster's processes use from now on. That of a process which dies is lost. */
+/** Counts the CPU time that this process and a local cluster's use from now on. That of a process which dies is lost. */
 final class CpuMeter {
     private final List<LocalNode> nodes;
     private final Map<Long, Duration> atStart = new HashMap<>();
+
+    private final Duration ownAtStart = used(ProcessHandle.current());
 
     CpuMeter(List<LocalNode> nodes) {
         this.nodes = nodes;
@@ -17,6 +19,9 @@ final class CpuMeter {
     }
 
     void addTo(Measurements measurements) {
+        measurements.count(
+                Measurements.GENERATOR_CPU_MILLIS,
+                used(ProcessHandle.current()).minus(ownAtStart).toMillis());
         for (LocalNode node : nodes) {
             node.process()
                     .ifPresent(process -> measurements.count(

@@ -1,9 +1,9 @@
 package io.minitable.lab.workload;
 
 import io.minitable.core.Micros;
+import io.minitable.lab.history.Event.Keys;
 import io.minitable.lab.history.Event.Page;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,6 +14,9 @@ import java.util.stream.LongStream;
 /**
  * A made-up web, in which page number n always has the same address. Rows take about 300 bytes, and hosts have Zipf
  * sizes. Any process with the same seed and size sees the same web.
+ *
+ * <p>Like a real crawl it can be shared out by host: the keys are cut into parts with equally many pages, and page n
+ * lies in part n modulo the parts.
  */
 public final class Crawl {
     public static final String COLUMNS = """
@@ -23,30 +26,27 @@ public final class Crawl {
     /** How far back the fetch times of the first rows go. */
     public static final Duration HISTORY = Duration.ofDays(30);
 
-    private static final double ZIPF_EXPONENT = 0.99;
+    static final double ZIPF_EXPONENT = 0.99;
+
     private static final int PAGES_A_HOST = 50;
+    private static final int MAX_HOSTS = 1_000_000;
     private static final int TITLE_WORDS = 22;
-    private static final List<String> WORDS =
-            IntStream.range(0, 4_096).mapToObj(Crawl::makeWord).toList();
 
     private final long seed;
-    private final long hosts;
+    private final int parts;
+    private final SiteMap map;
 
     /** What never changes about a page. */
     public record Site(String url, String host, String lang, String mime) {}
 
     public Crawl(long seed, long rows) {
-        this.seed = new SplittableRandom(seed).nextLong();
-        this.hosts = Math.max(10, rows / PAGES_A_HOST);
+        this(seed, rows, 1);
     }
 
-    private static String makeWord(int number) {
-        RandomGenerator random = new SplittableRandom(number);
-        StringBuilder word = new StringBuilder();
-        for (int syllables = random.nextInt(2, 4); syllables > 0; syllables--) {
-            word.append("bcdfghklmnprstvz".charAt(random.nextInt(16))).append("aeiou".charAt(random.nextInt(5)));
-        }
-        return word.toString();
+    Crawl(long seed, long rows, int parts) {
+        this.seed = new SplittableRandom(seed).nextLong();
+        this.parts = parts;
+        this.map = new SiteMap(this.seed, Math.clamp(rows / PAGES_A_HOST, 10, MAX_HOSTS));
     }
 
     /** A number below the count, where the chance of n falls as 1/(n+1)^0.99. */
@@ -59,19 +59,16 @@ public final class Crawl {
 
     public Site site(long number) {
         RandomGenerator random = new SplittableRandom(seed + number);
-        long hostNumber = zipf(hosts, random);
-        RandomGenerator hostRandom = new SplittableRandom(~seed - hostNumber);
-        String tld = Proportions.TLD.draw(hostRandom);
-        String domain = word(hostRandom) + Long.toString(hostNumber, Character.MAX_RADIX);
-        String url = tld + "." + domain + ".www/" + word(random) + "/" + word(random) + "-" + word(random) + "-"
-                + Long.toString(number, Character.MAX_RADIX) + ".html";
+        long part = number % parts;
+        SiteMap.Place place = map.at(random.nextLong(position(part, parts), position(part + 1, parts)));
+        String url = place.keyPrefix() + Long.toString(number, Character.MAX_RADIX) + ".html";
         // Most of a host's pages are in its own language.
-        String lang = Proportions.LANGUAGE.draw(random.nextInt(5) == 0 ? random : hostRandom);
-        return new Site(url, "www." + domain + "." + tld, lang, Proportions.MIME.draw(random));
+        String lang = random.nextInt(5) == 0 ? Proportions.LANGUAGE.draw(random) : place.lang();
+        return new Site(url, place.host(), lang, Proportions.MIME.draw(random));
     }
 
-    private static String word(RandomGenerator random) {
-        return WORDS.get(random.nextInt(WORDS.size()));
+    private static long position(long cut, long ranges) {
+        return Math.multiplyExact(SiteMap.POSITIONS, cut) / ranges;
     }
 
     /** The result of fetching the page. Sizes are lognormal, with a median of 40 kB. */
@@ -109,24 +106,27 @@ public final class Crawl {
     }
 
     private static String title(RandomGenerator random) {
-        StringBuilder title = new StringBuilder(TITLE_WORDS * 7).append(word(random));
+        StringBuilder title = new StringBuilder(TITLE_WORDS * 7).append(SiteMap.word(random));
         for (int i = 1; i < TITLE_WORDS; i++) {
-            title.append(' ').append(word(random));
+            title.append(' ').append(SiteMap.word(random));
         }
         return title.toString();
     }
 
     /** Keys that cut the table into this many ranges of about the same size. */
     public List<String> splitKeys(int ranges) {
-        List<String> urls = LongStream.range(0, Math.max(20_000, 200L * ranges))
-                .parallel()
-                .mapToObj(number -> site(number).url())
-                .sorted()
+        return IntStream.range(1, ranges).mapToObj(cut -> keyAt(cut, ranges)).toList();
+    }
+
+    /** One part's keys, cut into this many ranges of about the same size. */
+    List<Keys> ranges(int part, int count) {
+        long all = (long) parts * count;
+        return LongStream.range((long) part * count, (part + 1L) * count)
+                .mapToObj(cut -> new Keys(keyAt(cut, all), keyAt(cut + 1, all)))
                 .toList();
-        List<String> keys = new ArrayList<>();
-        for (int i = 1; i < ranges; i++) {
-            keys.add(urls.get((int) ((long) urls.size() * i / ranges)));
-        }
-        return keys;
+    }
+
+    private String keyAt(long cut, long ranges) {
+        return cut == 0 || cut == ranges ? "" : map.at(position(cut, ranges)).keyPrefix();
     }
 }

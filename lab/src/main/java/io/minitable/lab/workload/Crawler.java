@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -53,14 +54,20 @@ final class Crawler implements AutoCloseable {
         return random;
     }
 
-    /** Sends the writes without waiting for them, unless too many are unfinished. */
-    void write(List<Intent> intents, long dueMicros) {
+    /**
+     * Sends the writes without waiting for them, unless too many are unfinished.
+     *
+     * @param due when each of them fell due, by its index
+     */
+    void write(List<Intent> intents, LongUnaryOperator due) {
         List<Write> writes = new ArrayList<>(intents.size());
         intents.forEach(intent -> writes.add(encode(intent)));
         long start = Recorder.nowMicros();
+        measurements.record(Measurements.LATENESS, start, start - due.applyAsLong(0));
         List<CompletableFuture<WriteResult>> results = table.writeAll(writes);
         for (int i = 0; i < intents.size(); i++) {
             Intent intent = intents.get(i);
+            long dueMicros = due.applyAsLong(i);
             results.get(i).whenComplete((result, failure) -> {
                 long end = Recorder.nowMicros();
                 Outcome outcome = failure == null ? outcomeOf(result) : outcomeOf(MinitableException.from(failure));

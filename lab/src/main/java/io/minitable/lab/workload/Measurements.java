@@ -20,6 +20,8 @@ import org.HdrHistogram.Histogram;
 public final class Measurements {
     public static final String WRITE = "write";
     public static final String POINT_READ = "point read";
+    public static final String LATENESS = "generator lateness";
+    public static final String GENERATOR_CPU_MILLIS = "generators' CPU ms";
     public static final String ANSWER_AGE = "answer age, ";
     public static final String PANEL = "panel time, ";
     public static final String DASHBOARD = "dashboard time";
@@ -59,6 +61,13 @@ public final class Measurements {
     void clear() {
         durations.clear();
         counts.clear();
+    }
+
+    /** Forgets the durations that ended outside these seconds since the Unix epoch. */
+    void keepOnly(long fromSecond, long untilSecond) {
+        durations
+                .values()
+                .forEach(seconds -> seconds.keySet().removeIf(second -> second < fromSecond || second >= untilSecond));
     }
 
     public long counted(String what) {

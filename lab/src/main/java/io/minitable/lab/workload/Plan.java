@@ -68,7 +68,7 @@ public final class Plan {
     @Option(names = "--probe-millis", description = "The pause between row-by-row reads of the samples; 0 for none.")
     int probeMillis = 1_000;
 
-    @Option(names = "--parts", description = "Processes that share the workload.")
+    @Option(names = "--parts", description = "Processes that share the workload, each with a range of keys.")
     int parts = 1;
 
     @Option(names = "--part", description = "Which of them this is, from 0.")
@@ -108,7 +108,7 @@ public final class Plan {
         return rate.percent().toPlainString();
     }
 
-    /** How many of the first rows are this part's. A page belongs to the part that is its number modulo the parts. */
+    /** How many of the first rows are this part's. */
     long ownRows() {
         return (rows - part + parts - 1) / parts;
     }

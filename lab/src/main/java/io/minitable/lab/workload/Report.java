@@ -25,10 +25,13 @@ public final class Report {
         run.counts().forEach((what, count) -> text.append(format("%-44s %,12d", what, count)));
         long writes = run.total(Measurements.WRITE).getTotalCount();
         SortedMap<Long, Histogram> seconds = run.bySecond(Measurements.WRITE);
-        if (writes > 0) {
-            // The first and the last second are cut short, so together they count as one.
-            text.append(format(
-                    "%-44s %,12d", "writes a second", writes / Math.max(1, seconds.lastKey() - seconds.firstKey())));
+        if (seconds.size() > 2) {
+            // The first and the last second may be cut short.
+            long first = seconds.firstKey() + 1;
+            long inner = seconds.subMap(first, seconds.lastKey()).values().stream()
+                    .mapToLong(Histogram::getTotalCount)
+                    .sum();
+            text.append(format("%-44s %,12d", "writes a second", inner / (seconds.lastKey() - first)));
         }
         long cpuMillis = run.counts().entrySet().stream()
                 .filter(count -> count.getKey().startsWith(Measurements.CPU_MILLIS))

@@ -1,5 +1,6 @@
 package io.minitable.lab.workload;
 
+import io.minitable.core.SqlState;
 import io.minitable.lab.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,11 +20,24 @@ public final class ReportCommand implements Callable<Integer> {
     @Option(names = "--timeline", description = "Print CSV, with a line for each second.")
     private boolean timeline;
 
+    @Option(
+            names = "--from",
+            paramLabel = "SECONDS",
+            description = "Leave out the durations before this second of the timeline. Counts stay whole.")
+    private long fromSecond;
+
+    @Option(names = "--until", paramLabel = "SECONDS", description = "Leave out those from this second on.")
+    private long untilSecond = Long.MAX_VALUE;
+
     @Override
     public Integer call() throws IOException, DataFormatException {
         Measurements all = new Measurements();
         for (Path file : History.find(dirs, Measurements.SUFFIX)) {
             all.load(file);
+        }
+        all.keepOnly(fromSecond, untilSecond);
+        if (all.bySecond("").isEmpty()) {
+            throw SqlState.UNDEFINED_OBJECT.error("nothing was measured in those seconds");
         }
         System.out.print(timeline ? Report.timeline(all) : Report.summary(all));
         return 0;

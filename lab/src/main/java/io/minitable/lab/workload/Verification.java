@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,17 +32,10 @@ final class Verification {
         this.historyDir = historyDir;
     }
 
-    /** Ranges that tile the table, each with about this many rows of the largest sample. */
-    static List<Keys> ranges(Plan plan, Crawl crawl, int sampledRows) {
-        double sampled = plan.rows * Double.parseDouble(plan.coverage().percent()) / 100;
-        List<Keys> ranges = new ArrayList<>();
-        String from = "";
-        for (String key : crawl.splitKeys(Math.clamp((long) (sampled / sampledRows), 1, 5_000))) {
-            ranges.add(new Keys(from, key));
-            from = key;
-        }
-        ranges.add(new Keys(from, ""));
-        return ranges;
+    /** Ranges that tile this part's keys, each with at most about this many rows of the largest sample. */
+    static List<Keys> ranges(Plan plan, Crawl crawl, int sampledRows, int atLeast) {
+        double sampled = plan.ownRows() * Double.parseDouble(plan.coverage().percent()) / 100;
+        return crawl.ranges(plan.part, atLeast * Math.clamp((long) (sampled / sampledRows / atLeast) + 1, 1, 5_000));
     }
 
     void read(List<Keys> ranges) throws IOException, SQLException {

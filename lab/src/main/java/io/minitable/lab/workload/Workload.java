@@ -1,5 +1,6 @@
 package io.minitable.lab.workload;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 /** The phases of a workload, in their order: create, load, run, verify. All of them record into one folder. */
 public final class Workload {
     private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(10);
+    private static final int VERIFYING_READERS = 4;
     private static final Thread.Builder PLATFORM_THREAD =
             Thread.ofPlatform().name("workload").daemon();
 
@@ -32,7 +34,7 @@ public final class Workload {
         this.target = target;
         this.plan = plan;
         this.historyDir = historyDir;
-        this.crawl = new Crawl(plan.seed, plan.rows);
+        this.crawl = new Crawl(plan.seed, plan.rows, plan.parts);
         this.churn = new Churn(plan, crawl);
     }
 
@@ -95,22 +97,21 @@ public final class Workload {
 
     /** Starts the writers and the analysts. They go on until the run is closed. */
     public Run start() throws IOException {
-        return new Run();
+        return startAt(Instant.EPOCH);
+    }
+
+    /** Gets ready, and starts at this date, or at once if it has passed. */
+    Run startAt(Instant date) throws IOException {
+        return new Run(date);
     }
 
     /** Reads this part's share of the table and the samples into the history. */
     public void verify() throws SQLException {
         awaitFreshSamples();
-        List<Keys> ranges = Verification.ranges(plan, crawl, Verification.ROWS_A_RANGE);
+        List<Keys> ranges = Verification.ranges(plan, crawl, Verification.ROWS_A_RANGE, VERIFYING_READERS);
         Verification verification = new Verification(target, plan, historyDir);
         Crew crew = new Crew();
-        int readers = plan.parts * plan.clients;
-        for (int i = 0; i < plan.clients; i++) {
-            int reader = plan.part * plan.clients + i;
-            List<Keys> share = IntStream.range(0, ranges.size())
-                    .filter(index -> index % readers == reader)
-                    .mapToObj(ranges::get)
-                    .toList();
+        for (List<Keys> share : Lists.partition(ranges, ranges.size() / VERIFYING_READERS)) {
             crew.start(PLATFORM_THREAD, () -> verification.read(share));
         }
         crew.await();
@@ -125,11 +126,12 @@ public final class Workload {
         private CpuMeter cpu;
         private final Schedule schedule;
 
-        private Run() throws IOException {
+        private Run(Instant date) throws IOException {
             Crawler[] crawlers = new Crawler[plan.mutationsPerSecond > 0 ? plan.clients : 0];
             for (int i = 0; i < crawlers.length; i++) {
                 crawlers[i] = new Crawler(target, plan, historyDir, measurements);
             }
+            Uninterruptibles.sleepUninterruptibly(Duration.between(Instant.now(), date));
             cpu = new CpuMeter(target.localNodes());
             schedule = new Schedule();
             for (Crawler crawler : crawlers) {

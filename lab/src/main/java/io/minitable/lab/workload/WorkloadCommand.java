@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +56,12 @@ public final class WorkloadCommand implements Callable<Integer> {
             description = "To run them apart, give each the same --seed and --rows.")
     private List<Phase> phases = List.of(Phase.values());
 
+    @Option(
+            names = "--start-at",
+            paramLabel = "SECONDS",
+            description = "When all parts start the run phase, in seconds since the Unix epoch.")
+    private long startAtSeconds;
+
     @Option(names = "--warm-up-seconds", description = "Load before the measured run. It is checked too.")
     private int warmUpSeconds;
 
@@ -82,7 +89,7 @@ public final class WorkloadCommand implements Callable<Integer> {
     }
 
     private void run(Workload workload) throws IOException, SQLException, InterruptedException {
-        Workload.Run run = workload.start();
+        Workload.Run run = workload.startAt(Instant.ofEpochSecond(startAtSeconds));
         try (run) {
             if (warmUpSeconds > 0) {
                 Thread.sleep(Duration.ofSeconds(warmUpSeconds));

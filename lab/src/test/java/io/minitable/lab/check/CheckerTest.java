@@ -226,7 +226,7 @@ class CheckerTest {
     void aWriteThatWaitedTooLongFailsOnRequest() throws IOException {
         record(new Write(KEPT, Operation.PUT, page(700), Outcome.APPLIED, 7, 7 * SECOND, 37 * SECOND));
 
-        assertThat(Checker.of(List.of(dir), Checker.Share.ALL)
+        assertThat(Checker.of(List.of(dir), Checker.Scope.WHOLE_TABLE)
                         .requireWritesWithin(Duration.ofSeconds(10))
                         .verdict()
                         .faults())
