@@ -124,7 +124,7 @@ final class ClusterCommand {
                     layout.withSettings(existing.map(Layout::settings).orElse(Map.of())));
             throw failed;
         }
-        System.out.println("The cluster is up. Connect with:\n  " + psqlCommand(cluster));
+        System.out.println("The cluster is up.\n" + directions(cluster));
     }
 
     @Command(description = "Show the nodes.")
@@ -150,12 +150,23 @@ final class ClusterCommand {
                     node.httpPort,
                     Objects.toString(node.sqlPort, "-"));
         }
-        System.out.println("\nLogs: " + cluster.dir().resolve("logs") + "\nSQL:  " + psqlCommand(cluster));
+        System.out.println("\n" + directions(cluster));
     }
 
     @Command(description = "Stop the cluster. Its data stays.")
     void stop(@Mixin Folder folder) throws IOException {
         LocalCluster.open(folder.path).stop();
+    }
+
+    private static String directions(LocalCluster cluster) {
+        return "SQL:     %s%nConsole: %s%nLogs:    %s"
+                .formatted(
+                        psqlCommand(cluster), consoleUrl(cluster), cluster.dir().resolve("logs"));
+    }
+
+    static String consoleUrl(LocalCluster cluster) {
+        return "http://127.0.0.1:"
+                + cluster.nodes(RoleName.GATEWAY).getFirst().slot().httpPort() + "/";
     }
 
     static String psqlCommand(LocalCluster cluster) {

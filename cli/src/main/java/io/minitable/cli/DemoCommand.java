@@ -73,11 +73,14 @@ final class DemoCommand implements Callable<Integer> {
             System.out.printf(
                     """
 
-                    Try it yourself%s:
+                    Watch it at %s, or try it yourself%s:
                       %s
                       SET minitable.sample = '1%%';  -- or connect to the database minitable@1pct
                       SELECT lang, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 5;
-                    """, seconds == null ? " (Ctrl-C here ends the demo)" : "", ClusterCommand.psqlCommand(cluster));
+                    """,
+                    ClusterCommand.consoleUrl(cluster),
+                    seconds == null ? " (Ctrl-C here ends the demo)" : "",
+                    ClusterCommand.psqlCommand(cluster));
             Instant next = Collections.min(List.of(end, Instant.now().plus(BETWEEN_COMPARISONS)));
             Thread.sleep(Duration.between(Instant.now(), next));
         } while (Instant.now().isBefore(end));

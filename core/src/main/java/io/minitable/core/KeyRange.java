@@ -80,6 +80,6 @@ public record KeyRange(Key start, Key end) {
 
     @Override
     public String toString() {
-        return "[" + start + " .. " + end + ")";
+        return "[" + (start.isEmpty() ? "-inf" : start) + " .. " + (hasEnd() ? end : "+inf") + ")";
     }
 }

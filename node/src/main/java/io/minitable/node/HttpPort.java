@@ -18,6 +18,9 @@ import java.util.function.BooleanSupplier;
 
 /** Serves {@code /health} and {@code /metrics}, over TLS if the node has certificates. */
 public final class HttpPort {
+    /** Names the process that answers {@code /health}, so that another on the same port is not mistaken for it. */
+    public static final String PROCESS_HEADER = "Minitable-Pid";
+
     private HttpPort() {}
 
     static HttpServer open(NodeOptions options, PrometheusMeterRegistry meters, BooleanSupplier isHealthy)
@@ -27,6 +30,8 @@ public final class HttpPort {
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/health", exchange -> {
             boolean healthy = isHealthy.getAsBoolean();
+            exchange.getResponseHeaders()
+                    .set(PROCESS_HEADER, Long.toString(ProcessHandle.current().pid()));
             respond(exchange, healthy ? 200 : 503, "text/plain", healthy ? "ok\n" : "not serving\n");
         });
         server.createContext(

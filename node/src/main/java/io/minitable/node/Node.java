@@ -9,6 +9,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.minitable.control.ControllerRole;
 import io.minitable.control.agent.NodeAgent;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.GatewayRole;
 import io.minitable.node.console.Console;
@@ -19,6 +20,9 @@ import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.SampleRole;
 import io.minitable.tablet.TabletRole;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +51,12 @@ final class Node {
     }
 
     static Node start(NodeOptions options) throws IOException {
+        // A new folder is bound to the node's address for good, so a port that is taken must be found first.
+        requireFree(options, options.address().port(), "--port");
+        requireFree(options, options.httpPort(), "--http-port");
+        if (options.roles().contains(RoleName.GATEWAY)) {
+            requireFree(options, options.sqlPort(), "--sql-port");
+        }
         DataFolder folder = DataFolder.open(
                 options.dataDir(), options.name(), options.address().toString());
         PrometheusMeterRegistry meters = newMeters();
@@ -73,14 +83,21 @@ final class Node {
         Node node = new Node(folder, roles);
         HttpServer http = HttpPort.open(options, meters, node::isHealthy);
         if (options.roles().contains(RoleName.GATEWAY)) {
-            Console.serve(
-                    http,
-                    environment,
-                    agent,
-                    options.listenOn(options.settings().count("gateway.sql_port", 0)));
+            Console.serve(http, environment, agent, options.listenOn(options.sqlPort()));
         }
         LOG.info("Node {} started as {} at {}", options.name(), options.roles(), options.address());
         return node;
+    }
+
+    private static void requireFree(NodeOptions options, int port, String option) throws IOException {
+        InetSocketAddress address = options.listenOn(port);
+        try (ServerSocket trial = new ServerSocket()) {
+            trial.bind(address);
+        } catch (BindException taken) {
+            throw SqlState.CONFIGURATION_ERROR.error(
+                    "cannot listen on %s:%d: %s".formatted(address.getHostString(), port, taken.getMessage()),
+                    "Stop what uses the port, or choose another " + option + " (for a local cluster, --base-port).");
+        }
     }
 
     private static Role startRole(RoleName role, Environment environment, NodeAgent agent, Path dataDir) {
@@ -123,7 +140,11 @@ final class Node {
     }
 
     private static void halt(String reason, Throwable cause) {
-        LOG.error("Halting: {}", reason, cause);
+        if (MinitableException.from(cause).is(SqlState.CONFIGURATION_ERROR)) {
+            LOG.error("Halting: {} ({})", reason, cause.getMessage());
+        } else {
+            LOG.error("Halting: {}", reason, cause);
+        }
         Runtime.getRuntime().halt(HALT_STATUS);
     }
 

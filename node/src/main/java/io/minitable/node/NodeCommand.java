@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code minitable node}. It has a main method of its own, by which a local cluster starts its processes. */
-@Command(name = "node", description = "Run one node in the foreground.", showDefaultValues = true)
+@Command(name = "node", description = "Run one node in the foreground.")
 public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--roles",
@@ -39,25 +39,37 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "This node's own folder.")
     private Path dataDir = Path.of("");
 
-    @Option(names = "--name", description = "The name that operators know it by (default: its address).")
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description = "The name that operators know it by (default: its address).")
     private @Nullable String name;
 
     @Option(
             names = "--listen",
             paramLabel = "HOST",
-            description = "Where to listen. Anything but loopback needs --certs.")
+            description = "Where to listen (default: ${DEFAULT-VALUE}). Anything but loopback needs --certs.")
     private String listen = "127.0.0.1";
 
     @Option(names = "--advertise", paramLabel = "HOST", description = "Where others find it (default: as --listen).")
     private @Nullable String advertise;
 
-    @Option(names = "--port", description = "For other nodes and Java clients.")
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "For other nodes and Java clients (default: ${DEFAULT-VALUE}).")
     private int port = 7400;
 
-    @Option(names = "--http-port", description = "For metrics, health and the console (default: --port plus 1).")
+    @Option(
+            names = "--http-port",
+            paramLabel = "PORT",
+            description = "For metrics, health and the console (default: --port plus 1).")
     private @Nullable Integer httpPort;
 
-    @Option(names = "--sql-port", description = "For PostgreSQL clients, on a gateway.")
+    @Option(
+            names = "--sql-port",
+            paramLabel = "PORT",
+            description = "For PostgreSQL clients, on a gateway (default: ${DEFAULT-VALUE}).")
     private int sqlPort = 5432;
 
     @Option(

@@ -17,6 +17,10 @@ record NodeOptions(
         Path dataDir,
         Settings settings) {
 
+    int sqlPort() {
+        return settings.count("gateway.sql_port", 0);
+    }
+
     InetSocketAddress listenOn(int port) {
         return new InetSocketAddress(settings.text("node.listen", "127.0.0.1"), port);
     }

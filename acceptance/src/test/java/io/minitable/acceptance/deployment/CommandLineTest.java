@@ -8,6 +8,8 @@ import io.minitable.acceptance.PortBlock;
 import io.minitable.acceptance.Program;
 import io.minitable.node.local.LocalCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,6 +68,10 @@ class CommandLineTest {
             assertThat(node.get("http_port").asInt()).isBetween(ports.first(), ports.first() + 999);
         });
 
+        assertThat(run(1, "cluster start --dir other --base-port " + ports.first()))
+                .contains("cannot listen on 127.0.0.1:", "--base-port");
+        assertThat(run(1, "demo --seconds 1 --base-port " + ports.first())).contains("cannot listen on 127.0.0.1:");
+
         String workload = "workload --dir c --history h --seed 7 --rows 5000 --tablets 3 ";
         assertThat(run(
                         0,
@@ -99,6 +105,15 @@ class CommandLineTest {
     @Test
     void aNodeRefusesToListenBeyondLoopbackWithoutCredentials() throws Exception {
         assertThat(node("--data-dir d --listen 0.0.0.0")).contains("without credentials", "minitable certs");
+    }
+
+    @Test
+    void aNodeWhosePortIsTakenLeavesItsFolderFreeForAnotherAddress() throws Exception {
+        try (var _ = new ServerSocket(ports.first() + 3, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(node("--data-dir d"))
+                    .contains("cannot listen on 127.0.0.1:" + (ports.first() + 3), "--http-port");
+        }
+        assertThat(folder.resolve("d")).doesNotExist();
     }
 
     @Test

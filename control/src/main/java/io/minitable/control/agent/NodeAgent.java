@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
 import io.minitable.protocol.NodeDescription;
@@ -134,7 +135,7 @@ public final class NodeAgent implements Cluster, Role {
             String reason = ("this data folder belongs to cluster %016x, but the controllers at %s lead cluster %016x. "
                             + "Join the folder's own controllers, or start with an empty folder")
                     .formatted(clusterId, controllerAddresses, answeringClusterId);
-            throw environment.halt(reason, new IllegalStateException("wrong cluster"));
+            throw environment.halt(reason, SqlState.CONFIGURATION_ERROR.error("wrong cluster"));
         }
         clusterId = answeringClusterId;
         return environment

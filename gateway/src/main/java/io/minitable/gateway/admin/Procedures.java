@@ -37,13 +37,12 @@ public final class Procedures {
     private static final Argument NODE = new Argument("node", PgType.TEXT);
     private static final Argument FROM_NODE = new Argument("from_node", PgType.TEXT);
     private static final Argument TO_NODE = new Argument("to_node", PgType.TEXT);
+    private static final Argument WAIT = new Argument("wait", PgType.BOOL);
     private static final Argument ACCEPT_LOSS = new Argument("accept_data_loss", PgType.BOOL);
 
     private static final Map<String, Procedure> PROCEDURES = new TreeMap<>(Map.of(
             "create_sample",
-            new Procedure(
-                    List.of(TABLE, RATE),
-                    call -> call.controllers.createSample(call.table().name(), Rate.parse(call.text(1)))),
+            new Procedure(List.of(TABLE, RATE, WAIT), Procedures::createSample),
             "drop_sample",
             new Procedure(
                     List.of(TABLE, RATE),
@@ -68,13 +67,13 @@ public final class Procedures {
     private record Argument(String name, PgType type) {}
 
     private record Procedure(List<Argument> arguments, Function<Procedures, CompletableFuture<String>> body) {
-        /** The last argument is repeated for the further columns of a key, and the consent to loss may be left out. */
+        /** The last argument is repeated for the further columns of a key, and a flag may be left out. */
         List<Argument> argumentsFor(int count) {
             List<Argument> all = new ArrayList<>(arguments);
             while (all.size() < count && all.getLast().equals(KEY)) {
                 all.add(KEY);
             }
-            return count < all.size() && all.getLast().equals(ACCEPT_LOSS) ? all.subList(0, all.size() - 1) : all;
+            return count < all.size() && all.getLast().type() == PgType.BOOL ? all.subList(0, all.size() - 1) : all;
         }
     }
 
@@ -126,6 +125,18 @@ public final class Procedures {
                     "procedure " + call.procedure() + " takes the arguments " + String.join(", ", names));
         }
         return List.copyOf(byPosition.values());
+    }
+
+    private CompletableFuture<String> createSample() {
+        Catalog.Table table = table();
+        Rate rate = Rate.parse(text(1));
+        CompletableFuture<String> created = controllers.createSample(table.name(), rate);
+        if (!values.contains(true)) {
+            return created;
+        }
+        context.awaitChange(created);
+        context.services().controllers().awaitSample(table, rate, context.cancellation());
+        return CompletableFuture.completedFuture("");
     }
 
     private CompletableFuture<String> splitShard() {

@@ -2,15 +2,21 @@ package io.minitable.gateway.statement;
 
 import io.minitable.control.ControlClient;
 import io.minitable.control.SampleClient;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.rpc.Catalog;
 import io.minitable.rpc.Cluster;
 import io.minitable.rpc.ControllerChannel;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.WatermarkReader;
+import io.minitable.rpc.WatermarkReading;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.sql.fetch.Cancellation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -18,17 +24,22 @@ import java.util.concurrent.TimeUnit;
 public final class Controllers {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final long CATALOG_PATIENCE_MILLIS = 2000;
+    private static final Duration BACKFILL_POLL = Duration.ofMillis(100);
 
     private final Cluster cluster;
     private final ControlClient commands;
     private final SampleClient samples;
     private final ControllerChannel channel;
+    private final WatermarkReader watermarks;
+    private final Loop loop;
 
     public Controllers(Environment environment, Cluster cluster) {
         this.cluster = cluster;
         this.commands = new ControlClient(environment, cluster);
         this.samples = new SampleClient(environment, cluster);
         this.channel = new ControllerChannel(environment, cluster);
+        this.watermarks = new WatermarkReader(environment, cluster);
+        this.loop = environment.loop();
     }
 
     public ControlClient commands() {
@@ -45,6 +56,24 @@ public final class Controllers {
                 .copy()
                 .orTimeout(CATALOG_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(unreachable -> cluster.catalog()));
+    }
+
+    /** Blocks until queries can read the sample. */
+    public void awaitSample(Catalog.Table table, Rate rate, Cancellation cancellation) {
+        while (true) {
+            WatermarkReading reading = cancellation.await(watermarks.read(List.of(table.id()), TIMEOUT));
+            boolean declared = reading.catalog().table(table.id()).stream()
+                    .flatMap(known -> known.descriptor().getSampleRatesList().stream())
+                    .anyMatch(rate.toString()::equals);
+            if (!declared) {
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "the sample was dropped, or its table truncated, before it was ready");
+            }
+            if (reading.isReady(table.id(), rate)) {
+                return;
+            }
+            cancellation.await(loop.after(BACKFILL_POLL).thenApply(_ -> true));
+        }
     }
 
     public CompletableFuture<SampleStatusReply> sampleStatus() {

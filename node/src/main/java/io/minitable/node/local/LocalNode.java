@@ -2,6 +2,7 @@ package io.minitable.node.local;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.minitable.node.HttpPort;
 import io.minitable.node.NodeCommand;
 import io.minitable.node.RoleName;
 import java.io.File;
@@ -162,17 +163,24 @@ public final class LocalNode {
     }
 
     public boolean isHealthy() {
-        return fetch("/health").isPresent();
+        return get("/health")
+                .flatMap(response -> response.headers().firstValue(HttpPort.PROCESS_HEADER))
+                .flatMap(pid -> process().filter(own -> pid.equals(Long.toString(own.pid()))))
+                .isPresent();
     }
 
     /** The body of a page on the node's HTTP port, if it answers with 200. */
     public Optional<String> fetch(String path) {
+        return get(path).map(HttpResponse::body);
+    }
+
+    private Optional<HttpResponse<String>> get(String path) {
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + slot.httpPort() + path))
                 .timeout(HTTP_TIMEOUT)
                 .build();
         return Http.CLIENT
                 .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                .thenApply(response -> Optional.of(response.body()).filter(_ -> response.statusCode() == 200))
+                .thenApply(response -> Optional.of(response).filter(_ -> response.statusCode() == 200))
                 .exceptionally(_ -> Optional.empty())
                 .join();
     }

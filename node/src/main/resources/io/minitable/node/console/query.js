@@ -23,7 +23,7 @@ function rowsOf({ title, result }) {
   return html(
     "details",
     {},
-    html("summary", {}, `${title}: ${result.cut ? "the first " : ""}${result.rows.length} rows`),
+    html("summary", {}, `${title}: ${result.cut ? "the first " : ""}${result.rows.length} row${result.rows.length === 1 ? "" : "s"}`),
     table(columns, result.rows),
     result.notices.map((notice) => html("p", { class: "note" }, notice)),
   );

@@ -6,9 +6,12 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     static final int MAX_UNSENT_BYTES = 16 * 1024 * 1024;
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(5);
+    private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
     private static final int BUFFER_BYTES = 16 * 1024;
 
     private final List<ByteBuf> gathered = new ArrayList<>();
@@ -98,9 +103,21 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         // A peer that goes away is ordinary. One that talks nonsense, or fails the TLS handshake, is worth a line.
-        if (!(cause instanceof IOException) && !closed) {
-            LOG.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), cause.toString());
+        // Netty's message for a peer without TLS quotes what it sent, which may be rows.
+        String reason = cause.getCause() instanceof NotSslRecordException
+                ? "it does not use TLS, so it needs the cluster's certificates"
+                : String.valueOf(cause.getMessage());
+        if (!(cause instanceof IOException) && !closed && isWarningDue()) {
+            LOG.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), reason);
         }
-        close(String.valueOf(cause.getMessage()));
+        close(reason);
+    }
+
+    /** A peer that is set up wrongly tries again many times a second. */
+    private static boolean isWarningDue() {
+        long nowNanos = System.nanoTime();
+        long dueNanos = NEXT_WARNING_NANOS.get();
+        return nowNanos - dueNanos >= 0
+                && NEXT_WARNING_NANOS.compareAndSet(dueNanos, nowNanos + BETWEEN_WARNINGS.toNanos());
     }
 }

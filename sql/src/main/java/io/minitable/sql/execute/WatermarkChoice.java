@@ -159,7 +159,9 @@ final class WatermarkChoice {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                         "table \"%s\" has no ready sample of %s or more; it has %s"
                                 .formatted(table.name(), rate, declared.isEmpty() ? "none" : there),
-                        "Use a smaller rate, or CALL minitable.create_sample(table, rate) and wait until minitable.samples shows it ready.");
+                        declared.stream().anyMatch(each -> each.compareTo(rate) >= 0)
+                                ? "Wait until minitable.samples shows it ready."
+                                : "Use a smaller rate, or CALL minitable.create_sample(table, rate, wait => true).");
             }
         });
         return reading;
