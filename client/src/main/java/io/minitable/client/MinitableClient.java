@@ -35,6 +35,7 @@ public final class MinitableClient implements AutoCloseable {
     private final Runnable onClose;
     private final ControllerChannel controllers;
     private final Writer writer;
+    private final SendTurns turns;
     private final Admission admission;
     private final Map<Long, TableSession> sessions = new ConcurrentHashMap<>();
 
@@ -45,6 +46,7 @@ public final class MinitableClient implements AutoCloseable {
         this.onClose = onClose;
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
         this.writer = new Writer(environment);
+        this.turns = new SendTurns(environment.loop());
         this.admission = new Admission(options.maxPendingBytes());
     }
 
@@ -90,7 +92,8 @@ public final class MinitableClient implements AutoCloseable {
                 table,
                 sessions.computeIfAbsent(
                         table.id(),
-                        id -> new TableSession(id, environment, controllers, writer, admission, options.timeout())));
+                        id -> new TableSession(
+                                id, environment, controllers, writer, turns, admission, options.timeout())));
     }
 
     /** Lets go of the routes of tables that the catalog no longer has. */

@@ -26,12 +26,14 @@ final class TableSession {
     private final Duration timeout;
     private final Routes routes;
     private final WriteQueues queues;
+    private final SendTurns turns;
 
     TableSession(
             long tableId,
             Environment environment,
             ControllerChannel controllers,
             Writer writer,
+            SendTurns turns,
             Admission admission,
             Duration timeout) {
         this.environment = environment;
@@ -39,7 +41,8 @@ final class TableSession {
         this.admission = admission;
         this.timeout = timeout;
         this.routes = new Routes(tableId, environment.loop(), controllers);
-        this.queues = new WriteQueues(environment, routes, writer);
+        this.queues = new WriteQueues(environment, routes, writer, turns);
+        this.turns = turns;
     }
 
     List<CompletableFuture<WriteResult>> write(List<Write> writes) {
@@ -71,8 +74,8 @@ final class TableSession {
         CompletableFuture<R> result = new CompletableFuture<>();
         environment
                 .loop()
-                .execute(() ->
-                        call.attempt(environment, routes, new Attempts(routes, environment.loop(), timeout), result));
+                .execute(() -> turns.atNextTurn(() ->
+                        call.attempt(environment, routes, new Attempts(routes, environment.loop(), timeout), result)));
         return result;
     }
 

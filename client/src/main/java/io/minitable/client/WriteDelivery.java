@@ -25,10 +25,16 @@ final class WriteDelivery {
     private final Environment environment;
     private final Routes routes;
     private final Writer writer;
-    private final long sequence;
-    private final long deadlineNanos;
+    private final Ticket ticket;
     private final Runnable onFinished;
     private int unfinished;
+
+    /**
+     * What all the attempts of a request share.
+     *
+     * @param finishedBelow no request for the same tablet with a lower sequence number will be sent again
+     */
+    record Ticket(long sequence, long finishedBelow, long deadlineNanos) {}
 
     /**
      * Writes that are believed to share a tablet.
@@ -42,12 +48,11 @@ final class WriteDelivery {
         }
     }
 
-    WriteDelivery(Environment environment, Routes routes, Writer writer, long deadlineNanos, Runnable onFinished) {
+    WriteDelivery(Environment environment, Routes routes, Writer writer, Ticket ticket, Runnable onFinished) {
         this.environment = environment;
         this.routes = routes;
         this.writer = writer;
-        this.sequence = writer.nextSequence();
-        this.deadlineNanos = deadlineNanos;
+        this.ticket = ticket;
         this.onFinished = onFinished;
     }
 
@@ -62,7 +67,7 @@ final class WriteDelivery {
         return new Attempts(
                 routes,
                 environment.loop(),
-                Duration.ofNanos(deadlineNanos - environment.loop().nanoTime()));
+                Duration.ofNanos(ticket.deadlineNanos - environment.loop().nanoTime()));
     }
 
     private void route(Part part) {
@@ -84,8 +89,8 @@ final class WriteDelivery {
                 .setTableId(routes.tableId())
                 .setTabletId(route.tablet().getTabletId())
                 .setClientId(writer.id())
-                .setSequence(sequence)
-                .setFinishedBelow(sequence)
+                .setSequence(ticket.sequence)
+                .setFinishedBelow(ticket.finishedBelow)
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(part.firstSent);
         for (PendingWrite write : part.writes) {

@@ -7,14 +7,14 @@ import io.minitable.core.SqlState;
 import io.minitable.rpc.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 
 /**
- * A table's writes, queued by key range with one request in flight for each range. That keeps the writes to a key in
- * order, and makes batches grow with the load at no cost in latency when there is none. The ranges follow the tablets:
- * a queue is divided between two of its requests. On the loop only.
+ * A table's writes, queued by key range. A write leaves at the next turn, unless its key is in a request in flight, which
+ * keeps the writes to a key in order, or the range's window is full, which makes batches grow with the load. The ranges
+ * follow the tablets: a queue is divided when it has nothing in flight. On the loop only.
  */
 final class WriteQueues {
     private static final int MAX_REQUEST_BYTES = 512 * 1024;
@@ -23,12 +23,14 @@ final class WriteQueues {
     private final Environment environment;
     private final Routes routes;
     private final Writer writer;
+    private final SendTurns turns;
     private final KeyRangeMap<RangeQueue> queues = new KeyRangeMap<>();
 
-    WriteQueues(Environment environment, Routes routes, Writer writer) {
+    WriteQueues(Environment environment, Routes routes, Writer writer, SendTurns turns) {
         this.environment = environment;
         this.routes = routes;
         this.writer = writer;
+        this.turns = turns;
         queues.put(KeyRange.ALL, new RangeQueue(KeyRange.ALL));
     }
 
@@ -38,8 +40,9 @@ final class WriteQueues {
 
     private final class RangeQueue {
         private final KeyRange keys;
-        private final Queue<PendingWrite> waiting = new ArrayDeque<>();
-        private boolean busy;
+        private final Deque<PendingWrite> waiting = new ArrayDeque<>();
+        private final RequestWindow window = new RequestWindow();
+        private boolean hasTurn;
 
         RangeQueue(KeyRange keys) {
             this.keys = keys;
@@ -47,22 +50,41 @@ final class WriteQueues {
 
         void add(PendingWrite write) {
             waiting.add(write);
-            if (!busy) {
-                busy = true;
-                environment.loop().execute(this::sendNext);
+            sendSoon();
+        }
+
+        private void sendSoon() {
+            if (!hasTurn && !waiting.isEmpty() && window.hasRoom()) {
+                hasTurn = true;
+                turns.atNextTurn(this::takeTurn);
             }
         }
 
-        private void sendNext() {
+        private void takeTurn() {
+            hasTurn = false;
             dropExpired();
-            PendingWrite first = waiting.peek();
-            if (first == null) {
-                busy = false;
-            } else if (routes.isWithinOneTablet(keys)) {
-                new WriteDelivery(environment, routes, writer, first.deadlineNanos, this::sendNext).start(takeBatch());
-            } else {
+            if (routes.isWithinOneTablet(keys)) {
+                send(takeBatch());
+            } else if (window.isEmpty()) {
                 divide();
             }
+        }
+
+        private void send(List<PendingWrite> batch) {
+            if (batch.isEmpty()) {
+                return;
+            }
+            long sequence = writer.nextSequence();
+            RequestWindow.Request request = window.open(sequence, batch);
+            Runnable stopTimer = turns.timeRequest();
+            WriteDelivery.Ticket ticket =
+                    new WriteDelivery.Ticket(sequence, window.oldestSequence(), batch.getFirst().deadlineNanos);
+            new WriteDelivery(environment, routes, writer, ticket, () -> {
+                        stopTimer.run();
+                        window.finish(request);
+                        sendSoon();
+                    })
+                    .start(batch);
         }
 
         private void dropExpired() {
@@ -76,13 +98,21 @@ final class WriteQueues {
             }
         }
 
+        /** Passes over the writes whose keys are in flight, which keep their places. */
         private List<PendingWrite> takeBatch() {
-            List<PendingWrite> batch = new ArrayList<>(Math.min(waiting.size(), MAX_REQUEST_WRITES));
-            for (int bytes = 0;
-                    !waiting.isEmpty() && bytes < MAX_REQUEST_BYTES && batch.size() < MAX_REQUEST_WRITES; ) {
-                batch.add(waiting.remove());
-                bytes += batch.getLast().write.bytes();
+            List<PendingWrite> batch = new ArrayList<>();
+            List<PendingWrite> held = new ArrayList<>();
+            int bytes = 0;
+            while (!waiting.isEmpty() && bytes < MAX_REQUEST_BYTES && batch.size() + held.size() < MAX_REQUEST_WRITES) {
+                PendingWrite next = waiting.remove();
+                if (window.holds(next.write.key())) {
+                    held.add(next);
+                } else {
+                    batch.add(next);
+                    bytes += next.write.bytes();
+                }
             }
+            held.reversed().forEach(waiting::addFirst);
             return batch;
         }
 

@@ -3,6 +3,7 @@ package io.minitable.rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Runs tasks together, and while the node is busy no more often than once an interval. Most of a small write's cost is
@@ -14,21 +15,26 @@ public final class Pace {
     private static final int BUSY_INTERVALS = 4;
 
     private final Loop loop;
-    private final long intervalNanos;
+    private final LongSupplier intervalNanos;
     private List<Runnable> due = new ArrayList<>();
     private long nextTurnNanos;
     private long busyUntilNanos;
 
     public Pace(Loop loop, Duration interval) {
+        this(loop, interval::toNanos);
+    }
+
+    /** One whose interval changes. */
+    public Pace(Loop loop, LongSupplier intervalNanos) {
         this.loop = loop;
-        this.intervalNanos = interval.toNanos();
+        this.intervalNanos = intervalNanos;
         this.nextTurnNanos = loop.nanoTime();
         this.busyUntilNanos = nextTurnNanos;
     }
 
     /** Notes that work has arrived while other work was under way. */
     public void markBusy() {
-        busyUntilNanos = loop.nanoTime() + BUSY_INTERVALS * intervalNanos;
+        busyUntilNanos = loop.nanoTime() + BUSY_INTERVALS * intervalNanos.getAsLong();
     }
 
     public void atNextTurn(Runnable task) {
@@ -44,7 +50,7 @@ public final class Pace {
     }
 
     private void turn() {
-        nextTurnNanos = loop.nanoTime() + intervalNanos;
+        nextTurnNanos = loop.nanoTime() + intervalNanos.getAsLong();
         List<Runnable> tasks = due;
         due = new ArrayList<>();
         tasks.forEach(Runnable::run);

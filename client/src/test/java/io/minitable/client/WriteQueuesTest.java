@@ -1,0 +1,167 @@
+package io.minitable.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.protocol.WriteResponse;
+import io.minitable.rpc.Catalog;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.methods.RoutingMethods;
+import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.simulation.VirtualProcess;
+import io.minitable.simulation.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The client against one server of 26 tablets, one for each letter, which answers when the test says so. */
+class WriteQueuesTest {
+    private static final Duration A_MOMENT = Duration.ofMillis(20);
+    private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("url", ColumnType.TEXT)), "url");
+
+    private final World world = new World(1);
+    private final VirtualProcess server = world.start("server", Settings.defaults());
+    private final List<Arrival> arrivals = new ArrayList<>();
+    private final Table table = MinitableClient.on(
+                    world.start("client", Settings.defaults()),
+                    List.of(server.self().getAddress()),
+                    ClientOptions.DEFAULTS)
+            .table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
+
+    private record Arrival(WriteRequest request, CompletableFuture<WriteResponse> answer) {
+        void commit() {
+            answer.complete(WriteResponse.newBuilder()
+                    .addAllCommitTimestamps(Collections.nCopies(request.getMutationsCount(), 1L))
+                    .build());
+        }
+
+        List<String> keys() {
+            return request.getMutationsList().stream()
+                    .map(mutation -> Key.from(mutation.getKey()).toString())
+                    .toList();
+        }
+    }
+
+    @BeforeEach
+    void learnTheRoutes() {
+        LocateResponse.Builder routes = LocateResponse.newBuilder();
+        for (char letter = 'a'; letter <= 'z'; letter++) {
+            KeyRange keys = new KeyRange(Key.of(Character.toString(letter)), Key.of(Character.toString(letter + 1)));
+            routes.addRoutes(TabletRoute.newBuilder()
+                    .setTableId(1)
+                    .setTabletId(letter)
+                    .setKeys(Messages.of(keys))
+                    .addReplicas(server.self()));
+        }
+        server.rpc().serve(RoutingMethods.LOCATE, _ -> CompletableFuture.completedFuture(routes.build()));
+        server.rpc().serve(TabletMethods.WRITE, request -> {
+            arrivals.add(new Arrival(request, new CompletableFuture<>()));
+            return arrivals.getLast().answer;
+        });
+        var _ = write("a");
+        commit(0);
+        arrivals.clear();
+    }
+
+    private CompletableFuture<WriteResult> write(String key) {
+        CompletableFuture<WriteResult> result = table.delete(table.key(key));
+        world.runFor(A_MOMENT);
+        return result;
+    }
+
+    private void commit(int arrival) {
+        arrivals.get(arrival).commit();
+        world.runFor(A_MOMENT);
+    }
+
+    @Test
+    void aWriteWaitsOnlyForAnEarlierOneToItsOwnKey() {
+        var _ = write("a1");
+        var _ = write("a1");
+        CompletableFuture<WriteResult> otherKey = write("a2");
+        commit(1);
+
+        assertThat(otherKey).isCompleted();
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a1"), List.of("a2"));
+
+        commit(0);
+        assertThat(arrivals.getLast().keys()).containsExactly("a1");
+    }
+
+    @Test
+    void aStuckTabletGetsNoMoreThanItRemembersAndHoldsUpNoOther() {
+        for (int i = 0; i < RequestWindow.MAX_REQUESTS + 3; i++) {
+            var _ = write("a" + i);
+        }
+        for (int i = 1; i < RequestWindow.MAX_REQUESTS; i++) {
+            commit(i);
+        }
+        long stuck = arrivals.getFirst().request.getSequence();
+        assertThat(arrivals)
+                .hasSize(RequestWindow.MAX_REQUESTS)
+                .allMatch(arrival -> arrival.request.getFinishedBelow() == stuck);
+
+        CompletableFuture<WriteResult> elsewhere = write("b");
+        commit(RequestWindow.MAX_REQUESTS);
+        assertThat(elsewhere).isCompleted();
+
+        commit(0);
+        assertThat(arrivals.getLast().keys()).hasSize(3);
+    }
+
+    @Test
+    void aKeyIsWrittenAgainOnlyByARequestThatRulesOutALateCopyOfTheLast() {
+        var _ = write("a1");
+        CompletableFuture<WriteResult> givenUp = write("a2");
+        arrivals.get(1).answer.completeExceptionally(SqlState.OUTCOME_UNKNOWN.error("the leader changed"));
+        world.runFor(A_MOMENT);
+        arrivals.get(2)
+                .answer
+                .complete(WriteResponse.newBuilder().setTooOldAt(2).build());
+        var _ = write("a2");
+        assertThat(givenUp).isCompletedExceptionally();
+        assertThat(arrivals).hasSize(3);
+
+        commit(0);
+
+        assertThat(arrivals.get(3).request.getFinishedBelow())
+                .isGreaterThan(arrivals.get(1).request.getSequence());
+    }
+
+    @Test
+    void aBusyClientSendsToManyTabletsOfAServerAtOneInstant() {
+        Set<Long> instants = new HashSet<>();
+        world.network().observe(packet -> {
+            if (!packet.isAnswer()) {
+                instants.add(world.nowNanos());
+            }
+        });
+        int writes = 2_000;
+        for (int i = 0; i < writes; i++) {
+            var _ = table.delete(table.key(Character.toString('a' + i % 26) + i));
+            world.runFor(Duration.ofNanos(250_000));
+            if (i % 40 == 0) {
+                arrivals.forEach(Arrival::commit);
+            }
+        }
+
+        assertThat(arrivals).hasSizeGreaterThan(writes * 9 / 10);
+        assertThat(instants).hasSizeLessThan(writes / 4);
+    }
+}
