@@ -1,8 +1,8 @@
 package io.minitable.control.leader;
 
 import io.minitable.control.placement.Layout;
-import io.minitable.control.placement.ReplicaChooser;
 import io.minitable.control.placement.Server;
+import io.minitable.control.placement.TablePlacer;
 import io.minitable.control.placement.Tablet;
 import io.minitable.control.state.SplitKeys;
 import io.minitable.control.state.TableTablets;
@@ -122,7 +122,7 @@ final class CatalogOperations {
         requireEnoughServers();
         int tabletCount = SplitKeys.ranges(table.getTabletSplitKeysList()).size();
         int shardCount = SplitKeys.ranges(table.getShardSplitKeysList()).size();
-        for (List<Long> replicas : ReplicaChooser.placeAll(shardLayout(), shardCount, SHARD_REPLICAS)) {
+        for (List<Long> replicas : TablePlacer.place(shardLayout(), shardCount, SHARD_REPLICAS, Integer.MAX_VALUE)) {
             command.addShardsBuilder().addAllNodes(nodes.refs(replicas));
         }
         return placement.placeNew(tabletCount).thenApply(placed -> {

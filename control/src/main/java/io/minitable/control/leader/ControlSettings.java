@@ -1,6 +1,7 @@
 package io.minitable.control.leader;
 
 import io.minitable.control.placement.SplitPolicy;
+import io.minitable.control.placement.TablePlacer;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import java.time.Duration;
@@ -10,13 +11,23 @@ import java.time.Duration;
  *
  * @param repairAfter how long a node may be silent before its replicas are rebuilt elsewhere
  * @param movesPerServer the copies that a server sends or receives at once for balance; repairs may use twice as many
+ * @param teamServers the servers that share a run of a new table's tablets
  */
 public record ControlSettings(
-        int tabletReplicas, Duration repairAfter, SplitPolicy splits, boolean balance, int movesPerServer) {
+        int tabletReplicas,
+        Duration repairAfter,
+        SplitPolicy splits,
+        boolean balance,
+        int movesPerServer,
+        int teamServers) {
 
     public ControlSettings {
         if (tabletReplicas != 1 && tabletReplicas != 3) {
             throw SqlState.CONFIGURATION_ERROR.error("setting controller.tablet_replicas must be 3 or 1");
+        }
+        if (teamServers < tabletReplicas) {
+            throw SqlState.CONFIGURATION_ERROR.error(
+                    "setting controller.team_servers must be at least " + tabletReplicas);
         }
         if (movesPerServer < 1) {
             throw SqlState.CONFIGURATION_ERROR.error("setting controller.moves_per_server must be at least 1");
@@ -32,6 +43,7 @@ public record ControlSettings(
                         settings.count("controller.split_writes_per_second", 5_000),
                         settings.duration("controller.split_patience", Duration.ofSeconds(10))),
                 settings.flag("controller.balance", true),
-                settings.count("controller.moves_per_server", 2));
+                settings.count("controller.moves_per_server", 2),
+                settings.count("controller.team_servers", TablePlacer.USUAL_TEAM_SERVERS));
     }
 }

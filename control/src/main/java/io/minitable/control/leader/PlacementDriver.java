@@ -5,10 +5,10 @@ import io.minitable.control.placement.Layout;
 import io.minitable.control.placement.LeaderBalancer;
 import io.minitable.control.placement.Move;
 import io.minitable.control.placement.ReplicaBalancer;
-import io.minitable.control.placement.ReplicaChooser;
 import io.minitable.control.placement.ReplicaRepairer;
 import io.minitable.control.placement.Server;
 import io.minitable.control.placement.SplitPolicy;
+import io.minitable.control.placement.TablePlacer;
 import io.minitable.control.placement.Tablet;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
@@ -59,8 +59,9 @@ final class PlacementDriver {
     CompletableFuture<List<List<NodeRef>>> placeNew(int count) {
         Picture picture = new Picture();
         int replicas = term.settings().tabletReplicas();
+        int teamServers = term.settings().teamServers();
         return survey.tablets(picture::add)
-                .thenCompose(_ -> planner.call(() -> ReplicaChooser.placeAll(picture.layout(), count, replicas)))
+                .thenCompose(_ -> planner.call(() -> TablePlacer.place(picture.layout(), count, replicas, teamServers)))
                 .thenApply(placed -> placed.stream().map(nodes::refs).toList());
     }
 

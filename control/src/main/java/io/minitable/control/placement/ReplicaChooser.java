@@ -2,11 +2,11 @@ package io.minitable.control.placement;
 
 import io.minitable.control.placement.Layout.Holder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Picks the server for one more replica: on another host, lightly loaded, and in a copyset with the
@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * {@link #WANTED_PEERS}, and after that stays among those it knows. So a change of membership moves
  * no tablet that it does not have to.
  */
-public final class ReplicaChooser {
+final class ReplicaChooser {
     /** Three copysets a server: a failure's load spreads over six others. */
     static final int WANTED_PEERS = 6;
 
@@ -34,31 +34,12 @@ public final class ReplicaChooser {
         this.layout = layout;
     }
 
-    /**
-     * The replicas for this many new tablets. A server that is down is used only for want of another, and a tablet gets
-     * fewer replicas if there are too few servers.
-     */
-    public static List<List<Long>> placeAll(Layout layout, int tabletCount, int replicaCount) {
-        ReplicaChooser chooser = new ReplicaChooser(layout);
-        List<List<Long>> placed = new ArrayList<>();
-        for (int tablet = 0; tablet < tabletCount; tablet++) {
-            List<Holder> chosen = new ArrayList<>();
-            for (int replica = 0; replica < replicaCount; replica++) {
-                chooser.best(chosen, holder -> !holder.server.draining()).ifPresent(chosen::add);
-            }
-            placed.add(chosen.stream().map(Holder::id).toList());
-            // They have no ids yet, and no real tablet has a negative one.
-            layout.add(Tablet.empty(-placed.size(), placed.getLast()));
-        }
-        return placed;
-    }
-
-    /** The best of the eligible servers to hold a tablet together with {@code kept}. */
-    Optional<Holder> best(List<Holder> kept, Predicate<Holder> eligible) {
+    /** The best of the candidates to hold a tablet together with {@code kept}. */
+    Optional<Holder> best(List<Holder> kept, Collection<Holder> eligible) {
         List<Holder> candidates = new ArrayList<>();
         double lightest = Double.MAX_VALUE;
-        for (Holder holder : layout.holders()) {
-            if (!kept.contains(holder) && eligible.test(holder)) {
+        for (Holder holder : eligible) {
+            if (!kept.contains(holder)) {
                 candidates.add(holder);
                 lightest = holder.server.takesReplicas() ? Math.min(lightest, holder.load) : lightest;
             }

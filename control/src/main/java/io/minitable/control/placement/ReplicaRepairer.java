@@ -114,8 +114,10 @@ public final class ReplicaRepairer {
         }
         return chooser.best(
                         kept,
-                        holder -> holder.server.takesReplicas()
-                                && !tablet.replicas().contains(holder.id()))
+                        layout.holders().stream()
+                                .filter(holder -> holder.server.takesReplicas()
+                                        && !tablet.replicas().contains(holder.id()))
+                                .toList())
                 .filter(best -> best.transfers < transfersPerServer);
     }
 }

@@ -26,7 +26,7 @@ final class ModelCluster {
     }
 
     ModelCluster createTablets(int count) {
-        ReplicaChooser.placeAll(layout(), count, 3).forEach(replicas -> put(replicas, 0));
+        TablePlacer.place(layout(), count, 3, TablePlacer.USUAL_TEAM_SERVERS).forEach(replicas -> put(replicas, 0));
         return this;
     }
 

@@ -3,7 +3,10 @@ package io.minitable.control.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.placement.Server.Liveness;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -27,6 +30,51 @@ class PlacementTest {
         cluster.addServers(300).createTablets(3_000).settle();
 
         assertThat(cluster.peerCounts().getMax()).isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void aLargeTableStartsBalancedWithEachServersTabletsCloseTogetherAndOnSeparateHosts() {
+        cluster.addServers(600, id -> "host-" + (id - 1) / 4).createTablets(4_800);
+        IntSummaryStatistics leaders = cluster.leaderCounts();
+
+        assertThat(cluster.settle()).isEmpty();
+        assertThat(leaders.getMin()).isGreaterThanOrEqualTo(7);
+        assertThat(leaders.getMax()).isLessThanOrEqualTo(9);
+        assertThat(cluster.tablets.values()).allMatch(tablet -> cluster.hostsOf(tablet) == 3);
+        assertThat(cluster.layout().holders())
+                .allMatch(holder -> Collections.max(holder.tabletIds) - Collections.min(holder.tabletIds) < 64);
+    }
+
+    @Test
+    void laterTablesKeepToTheTeamsOfTheFirst() {
+        cluster.addServers(70).createTablets(560).createTablets(280).createTablets(10);
+
+        assertThat(cluster.peerCounts().getMax()).isEqualTo(6);
+    }
+
+    @Test
+    void smallTablesGoToTheLightestServers() {
+        cluster.addServers(60);
+        for (int table = 0; table < 30; table++) {
+            cluster.createTablets(4);
+        }
+
+        assertThat(cluster.replicaCounts().getMin()).isGreaterThanOrEqualTo(5);
+        assertThat(cluster.replicaCounts().getMax()).isLessThanOrEqualTo(7);
+    }
+
+    @Property(tries = 150)
+    void aNewTablesReplicasAreOnAsManyHostsAsThereAre(
+            @ForAll @Size(min = 3, max = 60) List<@IntRange(max = 5) Integer> hosts,
+            @ForAll @IntRange(min = 1, max = 100) int tablets) {
+        ModelCluster random = new ModelCluster().addServers(hosts.size(), id -> "host-" + hosts.get((int) id - 1));
+
+        random.createTablets(tablets);
+
+        long wanted = Math.min(3, hosts.stream().distinct().count());
+        assertThat(random.tablets.values())
+                .hasSize(tablets)
+                .allMatch(tablet -> Set.copyOf(tablet.replicas()).size() == 3 && random.hostsOf(tablet) == wanted);
     }
 
     @Test

@@ -1,0 +1,147 @@
+package io.minitable.control.placement;
+
+import io.minitable.control.placement.Layout.Holder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Places the tablets of a new table. The servers are dealt into teams, and each team takes a run of neighbouring tablets.
+ * So a server's keys lie in one sample shard or two, and it forwards to few sample servers however large the cluster is.
+ * Likewise a client that writes a range of keys talks to few servers.
+ *
+ * <p>Teams are not stored. They become copysets, which later tables and moves prefer.
+ */
+public final class TablePlacer {
+    /** With this size each server has the wanted number of peers. */
+    public static final int USUAL_TEAM_SERVERS = ReplicaChooser.WANTED_PEERS + 1;
+
+    private static final Comparator<Rank> BEST_FIRST = Comparator.comparingInt(Rank::sharedHosts)
+            .thenComparing(Rank::loaded)
+            .thenComparingInt(Rank::strangers)
+            .thenComparingInt(rank -> -rank.undealtOnHost())
+            .thenComparingDouble(rank -> rank.holder().load);
+
+    private final Layout layout;
+    private final ReplicaChooser chooser;
+    private final int replicaCount;
+    private final List<Holder> everyone;
+    private final Set<Holder> undealt = new LinkedHashSet<>();
+    private final Map<String, Integer> undealtByHost = new HashMap<>();
+    private final Map<Long, Integer> firstPlaces = new HashMap<>();
+    private final List<List<Long>> placed = new ArrayList<>();
+
+    /** Hosts with the most servers left come first, or the last teams would have to share the few hosts that remain. */
+    private record Rank(Holder holder, int sharedHosts, boolean loaded, int strangers, int undealtOnHost) {}
+
+    private TablePlacer(Layout layout, int replicaCount) {
+        this.layout = layout;
+        this.chooser = new ReplicaChooser(layout);
+        this.replicaCount = replicaCount;
+        this.everyone = layout.holders().stream()
+                .filter(holder -> !holder.server.draining())
+                .toList();
+        for (Holder holder : everyone) {
+            if (holder.server.takesReplicas()) {
+                undealt.add(holder);
+                undealtByHost.merge(holder.server.host(), 1, Integer::sum);
+            }
+        }
+    }
+
+    /**
+     * The replicas for this many new tablets, in key order, each with the one that should lead it first. A server that
+     * is down is used only for want of another, and a tablet gets fewer replicas if there are too few servers.
+     *
+     * @param teamServers the least size of a team, which is at least the number of replicas
+     */
+    public static List<List<Long>> place(Layout layout, int tabletCount, int replicaCount, int teamServers) {
+        TablePlacer placer = new TablePlacer(layout, replicaCount);
+        int servers = placer.undealt.size();
+        int teams = Math.min(tabletCount, servers / teamServers);
+        if (teams < 2) {
+            placer.placeUpTo(tabletCount, placer.everyone);
+            return placer.placed;
+        }
+        // A small table needs only some of the servers.
+        int used = (int) Math.min(servers, (long) tabletCount * teamServers);
+        for (int team = 1; team <= teams; team++) {
+            int dealt = (int) ((long) used * team / teams);
+            placer.placeUpTo(
+                    (int) Math.round((double) tabletCount * dealt / used),
+                    placer.dealTeam(dealt - (servers - placer.undealt.size())));
+        }
+        return placer.placed;
+    }
+
+    private List<Holder> dealTeam(int size) {
+        List<Holder> team = new ArrayList<>();
+        while (team.size() < size) {
+            double heavy =
+                    undealt.stream().mapToDouble(holder -> holder.load).min().orElseThrow() + layout.tolerance();
+            Holder next = undealt.stream()
+                    .map(holder -> rank(holder, team, heavy))
+                    .min(BEST_FIRST)
+                    .orElseThrow()
+                    .holder();
+            undealt.remove(next);
+            undealtByHost.merge(next.server.host(), -1, Integer::sum);
+            team.add(next);
+        }
+        return team;
+    }
+
+    private Rank rank(Holder holder, List<Holder> team, double heavy) {
+        int strangers = 0;
+        for (Holder member : team) {
+            strangers += layout.peers(member).contains(holder.id()) ? 0 : 1;
+        }
+        return new Rank(
+                holder,
+                ReplicaChooser.sharedHosts(holder, team),
+                holder.load > heavy,
+                strangers,
+                undealtByHost.getOrDefault(holder.server.host(), 0));
+    }
+
+    private void placeUpTo(int tabletCount, Collection<Holder> team) {
+        while (placed.size() < tabletCount) {
+            List<Holder> chosen = new ArrayList<>();
+            for (int replica = 0; replica < replicaCount; replica++) {
+                next(chosen, team).ifPresent(chosen::add);
+            }
+            placed.add(withLeaderFirst(chosen));
+            // They have no ids yet, and no real tablet has a negative one.
+            layout.add(Tablet.empty(-placed.size(), placed.getLast()));
+        }
+    }
+
+    /** Separate hosts matter more than staying in the team. */
+    private Optional<Holder> next(List<Holder> chosen, Collection<Holder> team) {
+        return chooser.best(chosen, team).map(member -> {
+            int shared = ReplicaChooser.sharedHosts(member, chosen);
+            return shared == 0 || undealtByHost.size() <= chosen.size()
+                    ? member
+                    : chooser.best(chosen, everyone)
+                            .filter(outsider -> ReplicaChooser.sharedHosts(outsider, chosen) < shared)
+                            .orElse(member);
+        });
+    }
+
+    private List<Long> withLeaderFirst(List<Holder> chosen) {
+        List<Long> ids = new ArrayList<>(chosen.stream().map(Holder::id).toList());
+        if (!ids.isEmpty()) {
+            long leader = Collections.min(ids, Comparator.comparingInt(id -> firstPlaces.getOrDefault(id, 0)));
+            Collections.swap(ids, 0, ids.indexOf(leader));
+            firstPlaces.merge(leader, 1, Integer::sum);
+        }
+        return ids;
+    }
+}
