@@ -7,6 +7,7 @@ import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
 import io.minitable.node.local.LocalNode;
+import io.minitable.rpc.net.ProcessEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -51,9 +52,21 @@ final class ClusterCommand {
                 description = "A setting from docs/settings.md, for the nodes that start. It is remembered.")
         Map<String, String> settings = new HashMap<>();
 
+        @Option(
+                names = "--certs",
+                paramLabel = "DIR",
+                description = "The folder from 'minitable certs'. Turns on TLS and logins. It is remembered.")
+        @Nullable
+        Path certificates;
+
         Layout over(Layout base) {
             Map<String, String> all = new HashMap<>(base.settings());
             all.putAll(settings);
+            if (certificates != null) {
+                all.put(
+                        ProcessEnvironment.CERTIFICATES_SETTING,
+                        certificates.toAbsolutePath().toString());
+            }
             return new Layout(
                     Objects.requireNonNullElse(basePort, base.basePort()),
                     Objects.requireNonNullElse(tabletServers, base.tabletServers()),

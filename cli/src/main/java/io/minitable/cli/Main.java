@@ -4,6 +4,7 @@ import io.minitable.cli.load.ImportCommand;
 import io.minitable.lab.check.CheckCommand;
 import io.minitable.lab.failures.FailureBenchCommand;
 import io.minitable.lab.history.ExcerptCommand;
+import io.minitable.lab.features.FeatureBenchCommand;
 import io.minitable.lab.panel.PanelBenchmark;
 import io.minitable.lab.workload.ReportCommand;
 import io.minitable.lab.workload.WorkloadCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
             CheckCommand.class,
             ExcerptCommand.class,
             WriteBenchCommand.class,
+            FeatureBenchCommand.class,
             FailureBenchCommand.class,
             SimulateCommand.class,
             PanelBenchmark.class,

@@ -17,6 +17,7 @@ public final class Commands {
     public static CommandLine of(Object command) {
         return new CommandLine(command)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOverwrittenOptionsAllowed(true)
                 .registerConverter(Address.class, converter(Address::parse))
                 .registerConverter(Rate.class, converter(Rate::parse))
                 .setExecutionExceptionHandler((failure, line, _) -> report(failure, line));

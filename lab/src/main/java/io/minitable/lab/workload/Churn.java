@@ -28,7 +28,7 @@ final class Churn {
     Churn(Plan plan, Crawl crawl) {
         this.plan = plan;
         this.crawl = crawl;
-        this.ownPages = new AtomicLong(plan.ownRows());
+        this.ownPages = new AtomicLong(plan.ownRows() + plan.inserted / plan.parts);
     }
 
     /** Loads the first rows as fast as the cluster takes them. Several crawlers may share the job. */

@@ -25,6 +25,11 @@ public final class Plan {
     @Option(names = "--rows", description = "Rows to load first.")
     long rows = 1_000_000;
 
+    @Option(
+            names = "--inserted",
+            description = "Rows that earlier runs added to them, so that inserts are of new keys.")
+    long inserted;
+
     @Option(names = "--tablets", description = "Tablets to start with.")
     int tablets = 24;
 

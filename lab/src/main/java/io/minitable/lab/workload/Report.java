@@ -67,7 +67,7 @@ public final class Report {
         return text.toString();
     }
 
-    private static double millis(Histogram histogram, double percentile) {
+    static double millis(Histogram histogram, double percentile) {
         return histogram.getValueAtPercentile(percentile) / 1_000.0;
     }
 

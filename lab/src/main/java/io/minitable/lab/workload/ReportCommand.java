@@ -28,9 +28,24 @@ public final class ReportCommand implements Callable<Integer> {
 
     @Option(names = "--until", paramLabel = "SECONDS", description = "Leave out those from this second on.")
     private long untilSecond = Long.MAX_VALUE;
+    @Option(names = "--compare", description = "Print CSV, with a line for each folder.")
+    private boolean compare;
 
     @Override
     public Integer call() throws IOException, DataFormatException {
+        if (compare) {
+            Comparison comparison = new Comparison(read(dirs));
+            System.out.println(comparison.header());
+            for (Path dir : dirs) {
+                System.out.println(comparison.line(dir.getFileName().toString(), read(List.of(dir))));
+            }
+        } else {
+            System.out.print(timeline ? Report.timeline(read(dirs)) : Report.summary(read(dirs)));
+        }
+        return 0;
+    }
+
+    private static Measurements read(List<Path> dirs) throws IOException, DataFormatException {
         Measurements all = new Measurements();
         for (Path file : History.find(dirs, Measurements.SUFFIX)) {
             all.load(file);
@@ -41,5 +56,6 @@ public final class ReportCommand implements Callable<Integer> {
         }
         System.out.print(timeline ? Report.timeline(all) : Report.summary(all));
         return 0;
+        return all;
     }
 }

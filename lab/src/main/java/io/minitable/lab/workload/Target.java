@@ -31,7 +31,11 @@ public record Target(
     private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
 
     public static Target of(LocalCluster cluster) {
-        return new Target(cluster.layout().controllerAddresses(), cluster.sqlAddresses(), null, cluster.nodes());
+        return new Target(
+                cluster.layout().controllerAddresses(),
+                cluster.sqlAddresses(),
+                cluster.layout().certificates().orElse(null),
+                cluster.nodes());
     }
 
     public MinitableClient newClient() {

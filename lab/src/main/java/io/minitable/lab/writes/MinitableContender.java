@@ -4,11 +4,12 @@ import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.core.Key;
+import io.minitable.lab.servers.ServerCpu;
+import io.minitable.lab.servers.Sql;
 import io.minitable.lab.workload.Crawl;
 import io.minitable.lab.workload.Target;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
-import io.minitable.node.local.LocalNode;
 import io.minitable.rpc.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,10 +18,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** A local cluster of three tablet servers and two sample servers, written to through the Java client. */
 final class MinitableContender implements Contender {
@@ -107,12 +106,7 @@ final class MinitableContender implements Contender {
 
     @Override
     public Map<String, List<ProcessHandle>> servers() {
-        Map<String, List<ProcessHandle>> servers = new TreeMap<>();
-        for (LocalNode node : cluster.nodes()) {
-            servers.computeIfAbsent(node.slot().role().toString(), _ -> new ArrayList<>())
-                    .add(node.process().orElseThrow());
-        }
-        return servers;
+        return ServerCpu.processesOf(cluster);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.minitable.lab.writes;
 
 import com.google.common.math.Quantiles;
+import io.minitable.lab.servers.ServerCpu;
 import io.minitable.lab.workload.Crawl;
 import java.io.IOException;
 import java.sql.Connection;
@@ -81,14 +82,14 @@ final class WriteTrial implements AutoCloseable {
     }
 
     private Phase phase(String name, int mutations, int batch) throws InterruptedException {
-        ServerCpu.awaitQuiet(contender);
-        Map<String, Double> before = ServerCpu.seconds(contender);
+        ServerCpu.awaitQuiet(contender.servers());
+        Map<String, Double> before = ServerCpu.seconds(contender.servers());
         int batchesEach = Math.ceilDiv(mutations, batch * plan.sessions);
         long startNanos = System.nanoTime();
         write(batchesEach, batch);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        ServerCpu.awaitQuiet(contender);
-        Map<String, Double> used = ServerCpu.seconds(contender);
+        ServerCpu.awaitQuiet(contender.servers());
+        Map<String, Double> used = ServerCpu.seconds(contender.servers());
         used.replaceAll((job, after) -> after - before.getOrDefault(job, 0.0));
         Phase phase = new Phase((long) batchesEach * batch * plan.sessions, seconds, ServerCpu.total(used));
         System.out.printf(

@@ -2,9 +2,12 @@ package io.minitable.node.local;
 
 import io.minitable.core.SqlState;
 import io.minitable.node.RoleName;
+import io.minitable.rpc.net.ProcessEnvironment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,12 @@ public record Layout(int basePort, int tabletServers, int sampleServers, Map<Str
 
     public Layout withSettings(Map<String, String> replacement) {
         return new Layout(basePort, tabletServers, sampleServers, replacement);
+    }
+
+    /** The folder from {@code minitable certs}, if the cluster uses TLS. */
+    public Optional<Path> certificates() {
+        return Optional.ofNullable(settings.get(ProcessEnvironment.CERTIFICATES_SETTING))
+                .map(Path::of);
     }
 
     public List<Slot> slots() {

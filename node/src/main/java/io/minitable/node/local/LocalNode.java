@@ -1,10 +1,14 @@
 package io.minitable.node.local;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.node.HttpPort;
 import io.minitable.node.NodeCommand;
 import io.minitable.node.RoleName;
+import io.minitable.rpc.net.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +33,8 @@ public final class LocalNode {
     public static final String JAVA_OPTIONS_VARIABLE = "MINITABLE_JAVA_OPTIONS";
 
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
+    private static final LoadingCache<Optional<Path>, HttpClient> HTTP_CLIENTS =
+            CacheBuilder.newBuilder().maximumSize(4).build(CacheLoader.from(LocalNode::newHttpClient));
 
     // A machine runs many of these JVMs, so none may size its helper threads as if it were alone.
     private static final List<String> JVM_OPTIONS = List.of(
@@ -137,6 +143,7 @@ public final class LocalNode {
         if (slot.sqlPort() != null) {
             command.addAll(List.of("--sql-port", slot.sqlPort().toString()));
         }
+        layout.certificates().ifPresent(folder -> command.addAll(List.of("--certs", folder.toString())));
         Map<String, String> settings = new HashMap<>(layout.settings());
         if (layout.tabletServers() < 3) {
             settings.putIfAbsent("controller.tablet_replicas", "1");
@@ -175,23 +182,22 @@ public final class LocalNode {
     }
 
     private Optional<HttpResponse<String>> get(String path) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + slot.httpPort() + path))
+        String scheme = layout.certificates().isPresent() ? "https" : "http";
+        HttpRequest request = HttpRequest.newBuilder(URI.create(scheme + "://127.0.0.1:" + slot.httpPort() + path))
                 .timeout(HTTP_TIMEOUT)
                 .build();
-        return Http.CLIENT
+        return HTTP_CLIENTS
+                .getUnchecked(layout.certificates())
                 .sendAsync(request, HttpResponse.BodyHandlers.ofString())
                 .thenApply(response -> Optional.of(response).filter(_ -> response.statusCode() == 200))
                 .exceptionally(_ -> Optional.empty())
                 .join();
     }
 
-    /** Made on first use, since it takes a moment. */
-    private static final class Http {
-        static final HttpClient CLIENT = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .build();
-
-        private Http() {}
+    private static HttpClient newHttpClient(Optional<Path> certificates) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        certificates.ifPresent(folder -> builder.sslContext(new Credentials(folder).forHttpsClient()));
+        return builder.build();
     }
 }

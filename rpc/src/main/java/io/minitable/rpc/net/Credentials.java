@@ -3,12 +3,15 @@ package io.minitable.rpc.net;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /**
@@ -23,6 +26,15 @@ public record Credentials(Path directory) {
     /** For listening to SQL clients and browsers, which prove who they are with a password. */
     public SslContext forPublicServer() {
         return build(() -> server().build());
+    }
+
+    /** For asking a node's HTTP port. It trusts this cluster's authority alone. */
+    public SSLContext forHttpsClient() {
+        return ((JdkSslContext) build(() -> SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .trustManager(file(AUTHORITY_FILE))
+                        .build()))
+                .context();
     }
 
     /** The properties with which PostgreSQL's JDBC driver trusts this cluster's gateways alone, or uses no TLS. */

@@ -1,16 +1,20 @@
-package io.minitable.lab.writes;
+package io.minitable.lab.servers;
 
 import com.google.common.base.Splitter;
+import io.minitable.node.local.LocalCluster;
+import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The CPU time of servers, from Linux's {@code /proc}, which also counts the children that have ended. */
-final class ServerCpu {
+public final class ServerCpu {
     private static final double TICKS_A_SECOND = 100;
     private static final int FIRST_TIME_FIELD = 11;
     private static final int TIME_FIELDS = 4;
@@ -24,30 +28,38 @@ final class ServerCpu {
     private ServerCpu() {}
 
     /** Seconds since they started, for each job. */
-    static Map<String, Double> seconds(Contender contender) {
+    public static Map<String, Double> seconds(Map<String, List<ProcessHandle>> servers) {
         Map<String, Double> seconds = new TreeMap<>();
-        contender
-                .servers()
-                .forEach((job, roots) -> seconds.put(
-                        job,
-                        roots.stream()
-                                        .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
-                                        .mapToLong(ServerCpu::ticks)
-                                        .sum()
-                                / TICKS_A_SECOND));
+        servers.forEach((job, roots) -> seconds.put(
+                job,
+                roots.stream()
+                                .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
+                                .mapToLong(ServerCpu::ticks)
+                                .sum()
+                        / TICKS_A_SECOND));
         return seconds;
     }
 
-    static double total(Map<String, Double> seconds) {
+    /** The processes of a local cluster, by role. */
+    public static Map<String, List<ProcessHandle>> processesOf(LocalCluster cluster) {
+        Map<String, List<ProcessHandle>> servers = new TreeMap<>();
+        for (LocalNode node : cluster.nodes()) {
+            servers.computeIfAbsent(node.slot().role().toString(), _ -> new ArrayList<>())
+                    .add(node.process().orElseThrow());
+        }
+        return servers;
+    }
+
+    public static double total(Map<String, Double> seconds) {
         return seconds.values().stream().mapToDouble(Double::doubleValue).sum();
     }
 
     /** Waits for compactions, vacuums and replicas to finish, so that a phase pays for the work that it caused. */
-    static void awaitQuiet(Contender contender) throws InterruptedException {
-        double before = total(seconds(contender));
+    public static void awaitQuiet(Map<String, List<ProcessHandle>> servers) throws InterruptedException {
+        double before = total(seconds(servers));
         for (int period = 0; period < MAX_PERIODS; period++) {
             Thread.sleep(QUIET_PERIOD);
-            double now = total(seconds(contender));
+            double now = total(seconds(servers));
             if (now - before < QUIET_CORES * QUIET_PERIOD.toMillis() / 1000) {
                 return;
             }

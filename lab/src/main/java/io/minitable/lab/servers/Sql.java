@@ -1,4 +1,4 @@
-package io.minitable.lab.writes;
+package io.minitable.lab.servers;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.Connection;
@@ -7,13 +7,13 @@ import java.sql.Statement;
 import java.time.Duration;
 
 /** One-off statements. */
-final class Sql {
+public final class Sql {
     private static final Duration POLL = Duration.ofMillis(10);
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     private Sql() {}
 
-    static void execute(Connection connection, String... statements) throws SQLException {
+    public static void execute(Connection connection, String... statements) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             for (String sql : statements) {
                 statement.execute(sql);
@@ -21,8 +21,16 @@ final class Sql {
         }
     }
 
+    public static void requireRow(Connection connection, String query) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            if (!statement.executeQuery(query).next()) {
+                throw new SQLException("there is no row from: " + query);
+            }
+        }
+    }
+
     /** Repeats the query until it gives a row. */
-    static void awaitRow(Connection connection, String query) throws SQLException {
+    public static void awaitRow(Connection connection, String query) throws SQLException {
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
         try (Statement statement = connection.createStatement()) {
             while (!statement.executeQuery(query).next()) {

@@ -1,8 +1,7 @@
-package io.minitable.lab.writes;
+package io.minitable.lab.servers;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -13,14 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One PostgreSQL server of the benchmark's own, on loopback. */
-record PostgresServer(Path programs, Path dir, int port) {
+public record PostgresServer(Path programs, Path dir, int port) {
     /** PostgreSQL refuses to run as root. */
     private static final boolean ROOT = "root".equals(System.getProperty("user.name"));
 
     private static final String UNPRIVILEGED_USER = "nobody";
 
     /** Lets the servers' user make its folders in this one. */
-    static void prepare(Path parent) throws IOException {
+    public static void prepare(Path parent) throws IOException {
         Files.createDirectories(parent);
         if (ROOT) {
             Files.setOwner(
@@ -29,11 +28,11 @@ record PostgresServer(Path programs, Path dir, int port) {
         }
     }
 
-    void initialize() throws IOException {
+    public void initialize() throws IOException {
         run("initdb", "-D", dir.toString(), "-U", "postgres", "--auth=trust", "--locale=C", "--encoding=UTF8");
     }
 
-    void copyAsStandby(PostgresServer primary) throws IOException {
+    public void copyAsStandby(PostgresServer primary) throws IOException {
         run(
                 "pg_basebackup",
                 "-D",
@@ -45,29 +44,38 @@ record PostgresServer(Path programs, Path dir, int port) {
                 "fast");
     }
 
-    void start(List<String> settings) throws IOException {
+    public void start(List<String> settings) throws IOException {
         List<String> lines = new ArrayList<>(settings);
         lines.addAll(List.of("port = " + port, "listen_addresses = '127.0.0.1'", "unix_socket_directories = ''"));
         Files.write(dir.resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
+        startAgain();
+    }
+
+    /** Shuts down cleanly, as for a restart. */
+    public void shutDown() throws IOException {
+        run("pg_ctl", "stop", "-m", "fast", "-D", dir.toString());
+    }
+
+    public void startAgain() throws IOException {
         run("pg_ctl", "start", "-w", "-D", dir.toString(), "-l", dir + ".log");
     }
 
-    void stop() throws IOException {
+    public void stop() throws IOException {
         if (Files.exists(dir.resolve("postmaster.pid"))) {
             run("pg_ctl", "stop", "-m", "immediate", "-D", dir.toString());
         }
     }
 
-    String address() {
+    public String address() {
         return "host=127.0.0.1 port=" + port + " user=postgres dbname=postgres";
     }
 
-    Connection connect() throws SQLException {
+    public Connection connect() throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:postgresql://127.0.0.1:" + port + "/postgres?prepareThreshold=1", "postgres", "");
     }
 
-    ProcessHandle process() {
+    public ProcessHandle process() {
         try {
             return ProcessHandle.of(Long.parseLong(
                             Files.readAllLines(dir.resolve("postmaster.pid")).getFirst()))
@@ -81,13 +89,7 @@ record PostgresServer(Path programs, Path dir, int port) {
         List<String> command = new ArrayList<>(ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of());
         command.add(programs.resolve(program).toString());
         command.addAll(List.of(arguments));
-        Process process = new ProcessBuilder(command)
-                .directory(dir.resolve("..").normalize().toFile())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (process.onExit().join().exitValue() != 0) {
-            throw new IOException(program + " failed: " + output);
-        }
+        Programs.run(new ProcessBuilder(command)
+                .directory(dir.resolve("..").normalize().toFile()));
     }
 }
