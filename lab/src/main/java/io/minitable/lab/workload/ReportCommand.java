@@ -28,6 +28,7 @@ public final class ReportCommand implements Callable<Integer> {
 
     @Option(names = "--until", paramLabel = "SECONDS", description = "Leave out those from this second on.")
     private long untilSecond = Long.MAX_VALUE;
+
     @Option(names = "--compare", description = "Print CSV, with a line for each folder.")
     private boolean compare;
 
@@ -45,7 +46,7 @@ public final class ReportCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static Measurements read(List<Path> dirs) throws IOException, DataFormatException {
+    private Measurements read(List<Path> dirs) throws IOException, DataFormatException {
         Measurements all = new Measurements();
         for (Path file : History.find(dirs, Measurements.SUFFIX)) {
             all.load(file);
@@ -54,8 +55,6 @@ public final class ReportCommand implements Callable<Integer> {
         if (all.bySecond("").isEmpty()) {
             throw SqlState.UNDEFINED_OBJECT.error("nothing was measured in those seconds");
         }
-        System.out.print(timeline ? Report.timeline(all) : Report.summary(all));
-        return 0;
         return all;
     }
 }
