@@ -115,8 +115,16 @@ public final class Engine implements AutoCloseable {
             session.execute("SET allowed_directories = [" + Sql.text(directory.toString()) + "]");
             session.execute("SET allowed_paths = "
                     + files.stream().map(file -> Sql.text(file.toString())).toList());
+            session.execute("SET allowed_configs = ['memory_limit', 'operator_memory_limit']");
             session.execute("SET enable_external_access = false");
             session.execute("SET lock_configuration = true");
+        }
+    }
+
+    /** Changes the memory limit. Fails with 53200, and changes nothing, if running statements hold more. */
+    public void limitMemory(long bytes) {
+        try (EngineSession session = session()) {
+            session.execute("SET memory_limit = '" + bytes + "B'");
         }
     }
 

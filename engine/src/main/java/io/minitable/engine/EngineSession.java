@@ -171,69 +171,37 @@ public final class EngineSession implements AutoCloseable {
         call(() -> run("BEGIN"));
     }
 
-    /** Commits. If it throws 53200 nothing was committed, so the work may be done again, but see {@link TornCommitException}. */
+    /**
+     * Commits. If that fails, the outcome is unknown, and the tables that were written must never be used again: a commit
+     * that runs out of memory half way can give later rows each other's values.
+     */
     public void commit() {
-        // The COMMIT of a transaction that has failed rolls it back without a word, where this says so.
-        execute("SELECT 1");
-        call(() -> {
-            try {
-                run("COMMIT");
-                inTransaction = false;
-            } catch (SQLException failure) {
-                Ending ending = endTransaction();
-                boolean shortage = EngineErrors.translate(failure).is(SqlState.OUT_OF_MEMORY);
-                boolean refused = String.valueOf(failure.getMessage()).contains("Failed to commit");
-                if (refused && shortage) {
-                    throw new TornCommitException(failure);
-                }
-                if (refused || ending == Ending.ROLLED_BACK) {
-                    throw failure;
-                }
-                if (ending == Ending.UNKNOWN || !shortage) {
-                    throw new MinitableException(
-                            SqlState.IO_ERROR, "the outcome of a commit is unknown", null, failure);
-                }
-            }
-            return true;
-        });
+        execute("COMMIT");
+        inTransaction = false;
     }
 
     /** Ends the open transaction, if there is one. It works on a cancelled session too. */
     public void rollBack() {
-        if (inTransaction) {
-            try {
-                endTransaction();
-            } catch (SQLException e) {
-                interrupter.throwIfStopped();
-                throw EngineErrors.translate(e);
-            }
-        }
-    }
-
-    /** How a transaction came to its end. */
-    private enum Ending {
-        ROLLED_BACK,
-        HAD_ENDED,
-        UNKNOWN
-    }
-
-    private Ending endTransaction() throws SQLException {
-        for (int attempt = 1; ; attempt++) {
+        for (int attempt = 1; inTransaction; attempt++) {
             try {
                 run("ROLLBACK");
                 inTransaction = false;
-                return Ending.ROLLED_BACK;
             } catch (SQLException failure) {
                 if (String.valueOf(failure.getMessage()).contains("no transaction is active")) {
                     inTransaction = false;
-                    return attempt == 1 ? Ending.HAD_ENDED : Ending.UNKNOWN;
+                } else if (attempt == MAX_ROLLBACK_ATTEMPTS) {
+                    interrupter.throwIfStopped();
+                    throw new MinitableException(SqlState.IO_ERROR, "a transaction could not be ended", null, failure);
+                } else {
+                    Uninterruptibles.sleepUninterruptibly(ROLLBACK_PAUSE);
                 }
-                if (attempt == MAX_ROLLBACK_ATTEMPTS) {
-                    throw new SQLException("IO Error: a transaction could not be ended", failure);
-                }
-                Uninterruptibles.sleepUninterruptibly(ROLLBACK_PAUSE);
             }
         }
+    }
+
+    /** Makes this session's groupings and sorts spill at this size, however high the engine's limit is. */
+    public void spillBeyond(long bytes) {
+        execute("SET operator_memory_limit = '" + bytes + "B'");
     }
 
     /** Makes the running statement, and any later one, fail with 57014. */

@@ -62,8 +62,8 @@ final class MemoryShardStore implements ShardStore {
     }
 
     @Override
-    public void replace(long bandId, KeyRange keys, long at, List<StoredRow> rows) {
-        base(bandId).replace(keys, at, rows);
+    public void replace(long bandId, List<Snapshot> snapshots) {
+        snapshots.forEach(snapshot -> base(bandId).replace(snapshot.keys(), snapshot.at(), snapshot.rows()));
     }
 
     @Override

@@ -134,6 +134,7 @@ final class ShardQuery implements PageSource {
     private QueryPage answer(EngineSession session, ShardView rows, @Nullable KeptResult earlier) {
         // An earlier attempt may have left its snapshot open.
         session.rollBack();
+        shard.confine(session);
         try {
             QueryPage page = answerQuickly(session, rows, earlier);
             if (!page.getMore() || query.getAggregated()) {

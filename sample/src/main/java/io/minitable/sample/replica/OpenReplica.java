@@ -19,6 +19,7 @@ import io.minitable.rpc.Catalog;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
+import io.minitable.sample.replica.ShardStore.Snapshot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -161,25 +162,37 @@ final class OpenReplica {
         return outcome.gaps();
     }
 
-    /** Installs the parts that are news of a chunk that it {@link #canTake}. */
-    CompletableFuture<Void> install(SnapshotChunk chunk) {
-        long bandId = chunk.getBandId();
+    /** Installs the parts that are news of chunks of one band, which share no key and which it {@link #canTake}. */
+    CompletableFuture<Void> install(long bandId, List<SnapshotChunk> chunks) {
         Coverage coverage = coverage(bandId);
-        List<KeyRange> wanted = coverage.wantedFromSnapshot(Messages.range(chunk.getKeys()), chunk.getAt());
-        for (KeyRange range : wanted) {
-            pins.forEach(pin -> pin.spoilIfReading(bandId, range));
-            coverage.withdraw(range);
+        List<Wanted> wanted = new ArrayList<>();
+        for (SnapshotChunk chunk : chunks) {
+            for (KeyRange range : coverage.wantedFromSnapshot(Messages.range(chunk.getKeys()), chunk.getAt())) {
+                pins.forEach(pin -> pin.spoilIfReading(bandId, range));
+                coverage.withdraw(range);
+                wanted.add(new Wanted(chunk, range));
+            }
         }
-        return worker.run(() -> wanted.forEach(range -> replace(chunk, range)))
-                .thenRun(() -> wanted.forEach(range -> coverage.install(range, chunk.getAt())));
+        return wanted.isEmpty()
+                ? Futures.done()
+                : worker.run(() -> replace(bandId, wanted))
+                        .thenRun(() -> wanted.forEach(part -> coverage.install(part.keys, part.chunk.getAt())));
     }
 
-    private void replace(SnapshotChunk chunk, KeyRange range) {
-        List<StoredRow> rows = chunk.getRowsList().stream()
-                .filter(row -> range.contains(Key.from(row.getKey())))
-                .toList();
-        store.replace(chunk.getBandId(), range, chunk.getAt(), rows);
-        meters.snapshotRows().increment(rows.size());
+    private record Wanted(SnapshotChunk chunk, KeyRange keys) {
+        Snapshot snapshot() {
+            List<StoredRow> rows = chunk.getRowsList().stream()
+                    .filter(row -> keys.contains(Key.from(row.getKey())))
+                    .toList();
+            return new Snapshot(keys, chunk.getAt(), rows);
+        }
+    }
+
+    private void replace(long bandId, List<Wanted> wanted) {
+        List<Snapshot> snapshots = wanted.stream().map(Wanted::snapshot).toList();
+        store.replace(bandId, snapshots);
+        snapshots.forEach(
+                snapshot -> meters.snapshotRows().increment(snapshot.rows().size()));
     }
 
     /**

@@ -26,6 +26,7 @@ final class ShardReplica {
     private final Worker worker;
     private final SampleMeters meters;
     private final Runnable onChange;
+    private final SnapshotQueue snapshots = new SnapshotQueue(this);
     private CompletableFuture<Void> lastTask = Futures.done();
     private @Nullable Assignment assignment;
     private @Nullable OpenReplica open;
@@ -120,13 +121,7 @@ final class ShardReplica {
 
     /** Completes once the chunk's keys have a frontier at or above it. */
     CompletableFuture<Void> install(SnapshotChunk chunk) {
-        CompletableFuture<Void> installed = new CompletableFuture<>();
-        withStore(replica -> replica.canTake(chunk)
-                        ? replica.install(chunk).thenRun(() -> Futures.complete(installed))
-                        : Futures.done())
-                .whenComplete((_, _) -> installed.completeExceptionally(
-                        SqlState.UNAVAILABLE.error("sample shard " + shardId + " cannot take a snapshot now")));
-        return installed;
+        return snapshots.add(chunk);
     }
 
     /** Throws a band's rows away, so that the source sends them again. It never fails. */

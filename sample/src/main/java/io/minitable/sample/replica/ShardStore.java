@@ -22,6 +22,9 @@ import java.util.function.Consumer;
  * beside them. After any of these has thrown, the store is closed and never used again.
  */
 public interface ShardStore extends AutoCloseable {
+    /** All the rows of some keys, as of a timestamp. */
+    record Snapshot(KeyRange keys, long at, List<StoredRow> rows) {}
+
     /** The durable floors of each band, by band id. A range without a floor has no rows. */
     SortedMap<Long, KeyRangeMap<Long>> floors();
 
@@ -44,10 +47,14 @@ public interface ShardStore extends AutoCloseable {
     boolean backlogged();
 
     /**
-     * Durably and atomically makes {@code rows} the base of {@code keys}, with floor {@code at}. Every
-     * change appended to these keys so far is below {@code at}.
+     * Durably and atomically makes each snapshot's rows the base of its keys, with its timestamp as their floor. The
+     * snapshots share no key, and every change appended to their keys so far is below their timestamps.
      */
-    void replace(long bandId, KeyRange keys, long at, List<StoredRow> rows);
+    void replace(long bandId, List<Snapshot> snapshots);
+
+    default void replace(long bandId, KeyRange keys, long at, List<StoredRow> rows) {
+        replace(bandId, List.of(new Snapshot(keys, at, rows)));
+    }
 
     /**
      * Durably and atomically moves the changes up to {@code cut} into the base, and raises every floor

@@ -3,13 +3,12 @@ package io.minitable.sample.store;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.HashBand;
-import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.TableName;
-import io.minitable.protocol.StoredRow;
+import io.minitable.sample.replica.ShardStore.Snapshot;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -21,7 +20,7 @@ final class Band {
     private final long id;
     private final HashBand hashes;
     private final ShardFile file;
-    private final Workshop workshop;
+    private final ShardWriter writer;
     private final Floors floors;
     private final SignedRows changes;
     private final AtomicLong rowCount;
@@ -29,12 +28,12 @@ final class Band {
     private volatile long sealedCut;
     private volatile boolean discarded;
 
-    Band(ShardFile.StoredBand stored, ShardFile file, SignedRows changes, Workshop workshop) {
+    Band(ShardFile.StoredBand stored, ShardFile file, SignedRows changes, ShardWriter writer) {
         this.id = stored.id();
         this.hashes = stored.hashes();
         this.cut = stored.cut();
         this.file = file;
-        this.workshop = workshop;
+        this.writer = writer;
         this.floors = new Floors(stored.floors());
         this.changes = changes;
         this.sealedCut = stored.cut();
@@ -87,33 +86,37 @@ final class Band {
         return discarded;
     }
 
-    void replace(KeyRange keys, long at, List<StoredRow> rows, RowFormat format) {
-        boolean hadRows = floors.anyWithin(keys);
-        String within = format.keys().within(keys, KeyRange.ALL);
-        if (hadRows) {
+    /** Stores the snapshots in one transaction, and returns how many rows they had. */
+    long replace(List<Snapshot> snapshots, RowFormat format) {
+        // A backfill never needs a delete, which would scan the keys again for each chunk.
+        List<KeyRange> stale =
+                snapshots.stream().map(Snapshot::keys).filter(floors::anyWithin).toList();
+        List<KeyRangeMap.Part<Long>> raised = snapshots.stream()
+                .map(snapshot -> new KeyRangeMap.Part<>(snapshot.keys(), snapshot.at()))
+                .toList();
+        if (!stale.isEmpty()) {
             changes.drain();
         }
         // Ahead of any change to the rows, so that nothing computed from the mixed rows in between is ever reused.
-        floors.put(keys, at);
-        if (hadRows) {
-            changes.forget(this, keys);
-        }
-        var deleted = new AtomicLong();
-        workshop.run(session -> session.inTransaction(() -> {
-            // A backfill never needs the delete, which would scan the keys again for each chunk.
-            deleted.set(hadRows ? session.execute("DELETE FROM " + base() + " WHERE " + within) : 0);
-            session.append(base(), writer -> {
-                for (StoredRow row : rows) {
-                    format.writeBase(
-                            writer,
-                            Key.from(row.getKey()),
-                            row.getCommitTimestamp(),
-                            row.getValue().toByteArray());
-                }
-            });
-            file.addFloors(session, id, List.of(new KeyRangeMap.Part<>(keys, at)));
-        }));
-        rowCount.addAndGet(rows.size() - deleted.get());
+        floors.putAll(raised);
+        stale.forEach(keys -> changes.forget(this, keys));
+        long deleted = writer.commit(session -> {
+            long gone = 0;
+            for (KeyRange keys : stale) {
+                gone += session.execute(
+                        "DELETE FROM " + base() + " WHERE " + format.keys().within(keys, KeyRange.ALL));
+            }
+            session.append(
+                    base(),
+                    table -> snapshots.forEach(
+                            snapshot -> snapshot.rows().forEach(row -> format.writeBase(table, row))));
+            file.addFloors(session, id, raised);
+            return gone;
+        });
+        long added =
+                snapshots.stream().mapToLong(snapshot -> snapshot.rows().size()).sum();
+        rowCount.addAndGet(added - deleted);
+        return added;
     }
 
     /** Folds, and returns how many rows of the base it wrote or deleted. */
@@ -158,15 +161,15 @@ final class Band {
         try {
             List<Generation> due = due(held, newCut);
             List<KeyRangeMap.Part<Long>> raised = floors.raisedTo(newCut).parts();
-            var written = new AtomicLong();
-            workshop.run(session -> session.inTransaction(() -> {
-                written.set(due.isEmpty() ? 0 : moveIntoBase(session, due, newCut));
+            long written = writer.commit(session -> {
+                long moved = due.isEmpty() ? 0 : moveIntoBase(session, due, newCut);
                 file.saveCut(session, id, newCut, raised);
-            }));
+                return moved;
+            });
             floors.putAll(raised);
             cut = newCut;
             changes.retire();
-            return written.get();
+            return written;
         } finally {
             held.forEach(Generation::release);
         }

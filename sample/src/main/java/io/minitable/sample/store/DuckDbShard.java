@@ -33,6 +33,7 @@ public final class DuckDbShard implements ShardStore {
 
     private final Workshop workshop;
     private final ShardFile file;
+    private final ShardWriter writer;
     private final Map<Long, Band> bands = new ConcurrentHashMap<>();
     private final SignedRows changes;
     private volatile RowFormat format;
@@ -44,14 +45,11 @@ public final class DuckDbShard implements ShardStore {
     DuckDbShard(Workshop workshop, ShardFile file, TableSchema schema) {
         this.workshop = workshop;
         this.file = file;
-        try (EngineSession session = workshop.engine().session()) {
-            ShardFile.Header header = file.open(session, schema);
-            format = RowFormat.of(header.schema(), header.identitySeed());
-            changes = new SignedRows(workshop, format);
-            for (ShardFile.StoredBand stored : file.bands(session)) {
-                bands.put(stored.id(), new Band(stored, file, changes, workshop));
-            }
-        }
+        this.writer = new ShardWriter(workshop);
+        ShardFile.Header header = writer.commit(session -> file.open(session, schema));
+        this.format = RowFormat.of(header.schema(), header.identitySeed());
+        this.changes = new SignedRows(workshop.generations(), writer, format);
+        writer.commit(file::bands).forEach(stored -> bands.put(stored.id(), new Band(stored, file, changes, writer)));
         setSchema(schema);
     }
 
@@ -67,11 +65,16 @@ public final class DuckDbShard implements ShardStore {
             if (closed) {
                 throw ShardView.gone();
             }
-            return new ShardView(scope, file, format.keys(), read, changes, reader);
+            return new ShardView(scope, file, format.keys(), read, changes, writer, reader);
         } catch (RuntimeException failure) {
             reader.close();
             throw failure;
         }
+    }
+
+    /** Makes a session's large groupings and sorts spill within the limit, even if they find it lifted for a commit. */
+    public void confine(EngineSession session) {
+        session.spillBeyond(workshop.memoryBytes());
     }
 
     /** Tells the store of a read's failure. If that shows it to be damaged, the answer is that it is unavailable. */
@@ -110,7 +113,7 @@ public final class DuckDbShard implements ShardStore {
             return;
         }
         RowFormat wider = older.withSchema(schema);
-        commit(session -> {
+        writer.run(session -> {
             for (Band band : bands.values()) {
                 wider.layout().widen(band.base(), older.layout()).forEach(session::execute);
             }
@@ -125,8 +128,8 @@ public final class DuckDbShard implements ShardStore {
     public void addBand(long bandId, HashBand hashes) {
         if (!bands.containsKey(bandId)) {
             var empty = new ShardFile.StoredBand(bandId, hashes, 0, new KeyRangeMap<>(), 0);
-            commit(session -> file.addBand(session, empty, format));
-            bands.put(bandId, new Band(empty, file, changes, workshop));
+            writer.run(session -> file.addBand(session, empty, format));
+            bands.put(bandId, new Band(empty, file, changes, writer));
         }
     }
 
@@ -137,13 +140,9 @@ public final class DuckDbShard implements ShardStore {
             band.discard();
             changes.retire();
             changes.forget(band, KeyRange.ALL);
-            commit(session -> file.dropBand(session, bandId));
+            writer.run(session -> file.dropBand(session, bandId));
             checkpoint();
         }
-    }
-
-    private void commit(Consumer<EngineSession> work) {
-        workshop.run(session -> session.inTransaction(() -> work.accept(session)));
     }
 
     @Override
@@ -174,9 +173,8 @@ public final class DuckDbShard implements ShardStore {
     }
 
     @Override
-    public void replace(long bandId, KeyRange keys, long at, List<StoredRow> rows) {
-        workshop.replacements().record(() -> band(bandId).replace(keys, at, rows, format));
-        wrote(rows.size(), BACKFILL_CHECKPOINT_ROWS);
+    public void replace(long bandId, List<Snapshot> snapshots) {
+        workshop.replacements().record(() -> wrote(band(bandId).replace(snapshots, format), BACKFILL_CHECKPOINT_ROWS));
     }
 
     @Override
@@ -192,12 +190,10 @@ public final class DuckDbShard implements ShardStore {
     }
 
     private void checkpoint() {
-        workshop.run(session -> {
-            if (Checkpoints.attempt(session, file.database())) {
-                rowsSinceCheckpoint = 0;
-                commitsSinceCheckpoint = 0;
-            }
-        });
+        if (writer.checkpoint(file)) {
+            rowsSinceCheckpoint = 0;
+            commitsSinceCheckpoint = 0;
+        }
     }
 
     @Override

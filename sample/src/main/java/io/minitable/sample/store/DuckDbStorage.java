@@ -49,6 +49,7 @@ public final class DuckDbStorage implements ShardStorage {
         int scanThreads = settings.count("sample.scan_threads", Math.ceilDiv(threads, 2));
         this.workshop = new Workshop(
                 Engine.open(folder, memoryBytes, scanThreads),
+                memoryBytes,
                 settings.bytes("sample.change_memory", memoryBytes / 4),
                 environment.meters());
         this.shardsFolder = Folders.create(engine().directory().resolve("shards"));
@@ -98,7 +99,7 @@ public final class DuckDbStorage implements ShardStorage {
                         .map(shard -> background.call(shard::drainSome))
                         .toList())
                 .thenCompose(more -> background.call(() -> {
-                    workshop.run(workshop.generations()::collect);
+                    workshop.tidy();
                     return more.contains(true);
                 }));
     }

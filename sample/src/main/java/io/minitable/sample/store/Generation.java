@@ -1,7 +1,5 @@
 package io.minitable.sample.store;
 
-import io.minitable.core.SqlState;
-import io.minitable.engine.EngineSession;
 import io.minitable.engine.TableName;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +22,6 @@ final class Generation {
     }
 
     /** Makes a generation, held by its shard, whose first changes reach up to {@code openedAt}. */
-    // Under the lock of the shard's signed rows.
-    private long storedRows;
-
-    private boolean appendFailed;
-    private boolean torn;
-
     Generation(TableName table, long openedAt) {
         this.table = table;
         this.openedAt = openedAt;
@@ -77,35 +69,5 @@ final class Generation {
 
     boolean isHeld() {
         return holders.get() > 0;
-    }
-
-    /** Until {@link #endAppend}, the append counts as failed. */
-    void beginAppend() {
-        appendFailed = true;
-    }
-
-    void endAppend(long rows) {
-        storedRows += rows;
-        appendFailed = false;
-    }
-
-    /** Closes it to new rows, after a commit that failed half way. */
-    void tear() {
-        torn = true;
-    }
-
-    boolean isTorn() {
-        return torn;
-    }
-
-    void recount(EngineSession session) {
-        storedRows = ShardFile.count(session, table().toString());
-    }
-
-    /** An append that failed for lack of memory can leave rows behind, and repeating it would store them twice. */
-    void requireNoStrayRows(EngineSession session) {
-        if (appendFailed && ShardFile.count(session, table().toString()) != storedRows) {
-            throw SqlState.DATA_CORRUPTED.error("a failed append left rows in " + table());
-        }
     }
 }

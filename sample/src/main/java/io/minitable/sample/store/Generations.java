@@ -2,7 +2,6 @@ package io.minitable.sample.store;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.minitable.engine.EngineSession;
 import io.minitable.engine.Folders;
 import io.minitable.engine.Sql;
 import io.minitable.engine.TableName;
@@ -24,19 +23,19 @@ final class Generations {
 
     private static final long MAX_BYTES = 256L << 20;
 
+    private final Workshop workshop;
     private final long budgetBytes;
     private final Set<Generation> live = ConcurrentHashMap.newKeySet();
     private final AtomicLong names = new AtomicLong();
 
-    Generations(EngineSession session, Path scratchFolder, long budgetBytes, MeterRegistry meters) {
+    Generations(Workshop workshop, long budgetBytes, MeterRegistry meters) {
+        this.workshop = workshop;
         this.budgetBytes = budgetBytes;
+        Path scratchFolder = workshop.engine().directory().resolve(OVERFLOW);
         Folders.delete(scratchFolder);
-        session.execute("ATTACH %s AS %s (RECOVERY_MODE 'no_wal_writes')"
-                .formatted(
-                        Sql.text(Folders.create(scratchFolder)
-                                .resolve("changes.db")
-                                .toString()),
-                        OVERFLOW));
+        String file = Folders.create(scratchFolder).resolve("changes.db").toString();
+        workshop.run(session ->
+                session.execute("ATTACH %s AS %s (RECOVERY_MODE 'no_wal_writes')".formatted(Sql.text(file), OVERFLOW)));
         gauge("memory", () -> bytes(false), meters);
         gauge("disk", () -> bytes(true), meters);
     }
@@ -50,33 +49,32 @@ final class Generations {
 
     /** Whether changes up to {@code timestamp} belong in a newer generation than this one. */
     boolean isFull(Generation generation, long timestamp) {
-        return generation.isTorn()
-                || timestamp - generation.openedAt() > SPAN_MICROS
+        return timestamp - generation.openedAt() > SPAN_MICROS
                 || generation.bytes() > Math.min(MAX_BYTES, budgetBytes / 4);
     }
 
-    Generation create(EngineSession session, RowFormat format, long timestamp) {
+    Generation create(RowFormat format, long timestamp) {
         String name = "changes_" + names.incrementAndGet();
-        TableName table = TableName.inMemory(name);
-        if (bytes(false) > budgetBytes) {
+        boolean onDisk = bytes(false) > budgetBytes;
+        if (onDisk) {
             // Rows leave memory at a checkpoint.
-            Checkpoints.attempt(session, OVERFLOW);
-            table = new TableName(OVERFLOW, name);
+            workshop.checkpoint(OVERFLOW);
         }
-        session.execute("CREATE TABLE " + table + " (" + format.signedColumns() + ")");
+        TableName table = onDisk ? new TableName(OVERFLOW, name) : TableName.inMemory(name);
+        workshop.commit(session -> session.execute("CREATE TABLE " + table + " (" + format.signedColumns() + ")"));
         var generation = new Generation(table, timestamp);
         live.add(generation);
         return generation;
     }
 
     /** Drops the generations that nobody holds. */
-    synchronized void collect(EngineSession session) {
+    synchronized void collect() {
         for (Generation generation : List.copyOf(live)) {
             if (!generation.isHeld()) {
-                session.execute("DROP TABLE " + generation.table());
+                workshop.commit(session -> session.execute("DROP TABLE " + generation.table()));
                 live.remove(generation);
                 if (isOnDisk(generation) && bytes(true) == 0) {
-                    Checkpoints.attempt(session, OVERFLOW);
+                    workshop.checkpoint(OVERFLOW);
                 }
             }
         }

@@ -6,6 +6,7 @@ import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.RowLayout;
 import io.minitable.engine.TableWriter;
+import io.minitable.protocol.StoredRow;
 
 /**
  * The columns of a base, and of signed rows. Ahead of the table's own they are:
@@ -38,9 +39,13 @@ record RowFormat(RowLayout layout, Hasher64 identity) {
         return "_band BIGINT, _sign BIGINT, _ts BIGINT, _due BIGINT, " + baseColumns();
     }
 
-    void writeBase(TableWriter writer, Key key, long commitTimestamp, byte[] value) {
+    void writeBase(TableWriter writer, StoredRow row) {
         writer.beginRow();
-        finishRow(writer, key, commitTimestamp, value);
+        finishRow(
+                writer,
+                Key.from(row.getKey()),
+                row.getCommitTimestamp(),
+                row.getValue().toByteArray());
     }
 
     /** Starts a signed row, which {@link #finishRow} completes. */

@@ -40,7 +40,7 @@ record ShardFile(String database) {
     Header open(EngineSession session, TableSchema schema) {
         if (session.queryAll("FROM duckdb_tables() WHERE database_name = " + Sql.text(database))
                 .isEmpty()) {
-            session.inTransaction(() -> create(session, schema));
+            create(session, schema);
         }
         var header = session.queryAll("SELECT version, schema, seed FROM " + table("header"))
                 .getFirst();

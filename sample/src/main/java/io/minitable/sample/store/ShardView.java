@@ -20,6 +20,7 @@ public final class ShardView implements AutoCloseable {
     private final Scope scope;
     private final ShardFile file;
     private final List<Band> bands;
+    private final ShardWriter writer;
     private final Readers.Reader reader;
     private final KeyConditions keys;
     private final String keyCondition;
@@ -37,10 +38,12 @@ public final class ShardView implements AutoCloseable {
             KeyConditions keys,
             List<Band> bands,
             SignedRows changes,
+            ShardWriter writer,
             Readers.Reader reader) {
         this.scope = scope;
         this.file = file;
         this.bands = bands;
+        this.writer = writer;
         this.reader = reader;
         this.keys = keys;
         this.keyCondition = keyCondition();
@@ -152,6 +155,7 @@ public final class ShardView implements AutoCloseable {
 
     /** Fails with 57P03 unless the statements begun so far have read what the view stands for. */
     public void verify() {
+        writer.requireSound();
         if (bands.stream().anyMatch(Band::isDiscarded) || !keyCondition.equals(keyCondition())) {
             throw gone();
         }

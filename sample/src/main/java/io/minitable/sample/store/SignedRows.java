@@ -2,10 +2,7 @@ package io.minitable.sample.store;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.SqlState;
-import io.minitable.engine.EngineSession;
 import io.minitable.engine.TableWriter;
-import io.minitable.engine.TornCommitException;
 import io.minitable.protocol.RowChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +20,8 @@ final class SignedRows {
 
     private static final long MAX_DRAIN_BYTES = 8L << 20;
 
-    private final Workshop workshop;
+    private final Generations supply;
+    private final ShardWriter writer;
     private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final List<Generation> generations = new ArrayList<>();
@@ -31,8 +29,9 @@ final class SignedRows {
 
     private record Batch(Band band, List<RowChange> changes, long firstTimestamp, long lastTimestamp, long bytes) {}
 
-    SignedRows(Workshop workshop, RowFormat format) {
-        this.workshop = workshop;
+    SignedRows(Generations supply, ShardWriter writer, RowFormat format) {
+        this.supply = supply;
+        this.writer = writer;
         this.format = format;
     }
 
@@ -107,60 +106,44 @@ final class SignedRows {
         List<Batch> batches =
                 taken.stream().filter(batch -> !batch.band().isDiscarded()).toList();
         if (!batches.isEmpty()) {
-            workshop.run(session -> store(session, batches));
+            store(batches);
         }
         taken.forEach(_ -> queue.remove());
         queuedBytes.addAndGet(-bytes);
         return taken.size();
     }
 
-    private void store(EngineSession session, List<Batch> batches) {
+    private void store(List<Batch> batches) {
         long last = batches.stream().mapToLong(Batch::lastTimestamp).max().orElseThrow();
-        if (!generations.isEmpty()) {
-            generations.getLast().requireNoStrayRows(session);
-        }
-        if (generations.isEmpty() || workshop.generations().isFull(generations.getLast(), last)) {
-            generations.add(workshop.generations().create(session, format, last));
+        if (generations.isEmpty() || supply.isFull(generations.getLast(), last)) {
+            generations.add(supply.create(format, last));
         }
         Generation newest = generations.getLast();
-        var rows = new AtomicLong();
-        try {
-            session.inTransaction(() -> session.append(newest.table(), writer -> {
-                newest.beginAppend();
-                for (Batch batch : batches) {
-                    for (RowChange change : batch.changes()) {
-                        rows.addAndGet(write(writer, batch.band(), change));
-                    }
-                }
-            }));
-        } catch (TornCommitException torn) {
-            // Unlike a base, a generation can be left behind, so this is an ordinary shortage.
-            newest.tear();
-            throw SqlState.OUT_OF_MEMORY.error(torn.getMessage());
-        }
-        newest.endAppend(rows.get());
+        writer.run(session -> session.append(newest.table(), table -> {
+            for (Batch batch : batches) {
+                batch.changes().forEach(change -> write(table, batch.band(), change));
+            }
+        }));
         for (Batch batch : batches) {
             newest.added(batch.band(), batch.firstTimestamp(), batch.band().due(batch.lastTimestamp()), batch.bytes());
         }
     }
 
-    /** Returns how many rows it wrote. */
-    private int write(TableWriter writer, Band band, RowChange change) {
+    private void write(TableWriter table, Band band, RowChange change) {
         Key key = Key.from(change.getKey());
         long timestamp = change.getTimestamp();
         if (band.floors().covers(key, timestamp)) {
-            return 0;
+            return;
         }
         if (change.hasBefore()) {
-            RowFormat.beginSigned(writer, band, -1, timestamp);
+            RowFormat.beginSigned(table, band, -1, timestamp);
             format.finishRow(
-                    writer, key, change.getBeforeTimestamp(), change.getBefore().toByteArray());
+                    table, key, change.getBeforeTimestamp(), change.getBefore().toByteArray());
         }
         if (change.hasAfter()) {
-            RowFormat.beginSigned(writer, band, 1, timestamp);
-            format.finishRow(writer, key, timestamp, change.getAfter().toByteArray());
+            RowFormat.beginSigned(table, band, 1, timestamp);
+            format.finishRow(table, key, timestamp, change.getAfter().toByteArray());
         }
-        return (change.hasBefore() ? 1 : 0) + (change.hasAfter() ? 1 : 0);
     }
 
     /** Removes the drained changes to some keys of a band, which is not being folded. */
@@ -169,12 +152,12 @@ final class SignedRows {
             if (generation.mayHold(band, Long.MIN_VALUE, Long.MAX_VALUE)) {
                 String rows = generation.table() + " WHERE _band = " + band.id() + " AND "
                         + format.keys().within(keys, KeyRange.ALL);
-                workshop.run(session -> {
-                    long unfolded = ShardFile.sum(session, "_sign", rows + " AND _due > " + band.cut());
+                long unfolded = writer.commit(session -> {
+                    long sum = ShardFile.sum(session, "_sign", rows + " AND _due > " + band.cut());
                     session.execute("DELETE FROM " + rows);
-                    generation.recount(session);
-                    band.countRows(-unfolded);
+                    return sum;
                 });
+                band.countRows(-unfolded);
             }
         }
     }
@@ -193,7 +176,7 @@ final class SignedRows {
     synchronized void widen(RowFormat wider) {
         for (Generation generation : generations) {
             List<String> statements = wider.layout().widen(generation.table(), format.layout());
-            workshop.run(session -> session.inTransaction(() -> statements.forEach(session::execute)));
+            writer.run(session -> statements.forEach(session::execute));
         }
         format = wider;
     }

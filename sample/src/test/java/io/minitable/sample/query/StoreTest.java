@@ -16,6 +16,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.replica.ShardStore;
+import io.minitable.sample.replica.ShardStore.Snapshot;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,7 +146,7 @@ class StoreTest {
     }
 
     @Test
-    void aFoldNoticesAChangeToAVersionThatWasNeverStored() {
+    void aFoldNoticesAChangeToAVersionThatWasNeverStoredAndThenNothingIsReadOrWritten() {
         StoredRow row = source.rows(KeyRange.ALL, TestReplica.BANDS.getFirst(), source.now())
                 .getFirst();
         var delete = RowChange.newBuilder()
@@ -158,6 +160,30 @@ class StoreTest {
                 .isInstanceOfSatisfying(
                         MinitableException.class,
                         error -> assertThat(error.state()).isEqualTo(SqlState.DATA_CORRUPTED));
+        source.addColumn();
+        for (ThrowingCallable use : List.<ThrowingCallable>of(
+                () -> replica.shard.scan(1, KeyRange.ALL, source.now(), _ -> {}),
+                () -> replica.snapshot(1, KeyRange.ALL, source.now()),
+                () -> replica.shard.setSchema(source.schema()))) {
+            assertThatThrownBy(use).hasMessageContaining("being moved, rebuilt or dropped");
+        }
+    }
+
+    @Test
+    void snapshotsOfDifferentTimesAreStoredTogether() {
+        List<KeyRange> halves = KeyRange.ALL.splitAt(SourceModel.key(SourceModel.KEYS / 2));
+        HashBand band = TestReplica.BANDS.getFirst();
+        replica.churn(10);
+        List<Snapshot> snapshots = new ArrayList<>();
+        for (KeyRange keys : halves) {
+            source.write(10);
+            snapshots.add(new Snapshot(keys, source.now(), source.rows(keys, band, source.now())));
+        }
+
+        replica.shard.replace(0, snapshots);
+
+        replica.forward(0, halves.getFirst(), snapshots.getFirst().at(), source.now());
+        replica.assertAnswers(LISTING, KeyRange.ALL, TestReplica.SMALL, source.now());
     }
 
     @Test

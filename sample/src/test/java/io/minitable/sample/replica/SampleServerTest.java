@@ -143,6 +143,20 @@ class SampleServerTest {
     }
 
     @Test
+    void ofSnapshotsThatArriveTogetherTheNewestOfEachKeyCounts() {
+        List<CompletableFuture<?>> sent = new ArrayList<>();
+        for (KeyRange keys : KeyRange.ALL.splitAt(Key.of("m"))) {
+            for (long at : List.of(200L, 300L, 250L)) {
+                sent.add(keys.contains(KEY) ? send(keys, at, row(at, "as of " + at)) : send(keys, at));
+            }
+        }
+
+        sent.forEach(world::await);
+
+        assertThat(read(300)).containsExactly(row(300, "as of 300"));
+    }
+
+    @Test
     void aSnapshotSpoilsTheReadsThatItOvertakes() {
         PinnedRead running = world.await(pin(100));
 
@@ -248,13 +262,18 @@ class SampleServerTest {
     }
 
     private void snapshot(long at, StoredRow row) {
+        world.await(send(KeyRange.ALL, at, row));
+    }
+
+    private CompletableFuture<?> send(KeyRange keys, long at, StoredRow... rows) {
         SnapshotChunk chunk = SnapshotChunk.newBuilder()
                 .setShardId(SHARD)
                 .setBandId(BAND)
+                .setKeys(Messages.of(keys))
                 .setAt(seconds(at))
-                .addRows(row)
+                .addAllRows(List.of(rows))
                 .build();
-        world.await(others.rpc().call("sample", ForwardMethods.INSTALL, chunk, SECOND));
+        return others.rpc().call("sample", ForwardMethods.INSTALL, chunk, SECOND);
     }
 
     private List<Gap> deliver(long from, long to, RowChange... changes) {
