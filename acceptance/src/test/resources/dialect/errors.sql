@@ -82,3 +82,8 @@ select exp(-f) from mixed
 select power(f, -40) from mixed where f > 1
 select (f * 1e-60)::real from mixed
 select percentile_disc(-0.1) within group (order by t) from mixed
+select sum(1e308::float8 + id) from mixed
+select ok, avg(1e308::float8 + id) from mixed group by 1
+select sum(1e308::float8 + id) over (order by id) from mixed
+select (w / 0.0000001 * 7)::numeric(5,2) from mixed
+select avg(i) / 0 from mixed

@@ -227,3 +227,5 @@ select k, (k / 512.0)::real::text, (-46635.5625 - k)::real::text, (59768832 + 4 
 select n, percentile_disc(array[0.07, 0.14, 0.28, 0.1, 0.35, 1]) within group (order by k), percentile_disc(0.07) within group (order by k desc) from generate_series(1, 300) n join generate_series(1, 300) k on k <= n group by n
 select percentile_disc(0) within group (order by id + (select count(*) from langs) desc), percentile_disc(0.1) within group (order by id + (select count(*) from langs) desc) from mixed
 select percentile_disc(0.4) within group (order by case when ok then n end % 2.5), percentile_disc(0) within group (order by nullif(f, 0) * f), percentile_cont(0.5) within group (order by nullif(s, 0) * interval '1 hour') from mixed
+select ok, sum(case id when 3 then 'infinity' when 4 then 'nan' else 1.5::float8 end), avg(case when id = 5 then '-infinity' else 1::float8 end) from mixed group by 1
+select id, sum(case when id = 3 then 'infinity' else 1.5::float8 end) over (order by id) from mixed

@@ -1,6 +1,6 @@
 -- PostgreSQL answers each line. Minitable could not give the same answer, and must refuse with 0A000.
 select (n / 3 + 1)::text from mixed
-select round(n, s) from mixed
+select id from mixed where round(n, s) > 1
 select t ~ v from mixed
 select t ~ '(a)\1' from mixed
 select t ~ 'a(?=b)' from mixed

@@ -170,6 +170,15 @@ class SameAsPostgresTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void numericsHaveTheSameDigits(Reading reading) throws IOException, SQLException {
+        assertThat(ask(reading, lines("digits"))).allSatisfy(outcome -> {
+            assertThat(outcome.difference()).isEmpty();
+            assertThat(outcome.actual.rows()).as(outcome.sql).isEqualTo(outcome.expected.rows());
+        });
+    }
+
     @Test
     void mistakesFailWithTheSameSqlState() throws IOException, SQLException {
         assertThat(ask(Reading.SOURCE, lines("errors")))

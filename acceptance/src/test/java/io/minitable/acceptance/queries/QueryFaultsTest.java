@@ -88,6 +88,19 @@ class QueryFaultsTest {
     }
 
     @Test
+    void aGatewayWithoutControllersDoesNotClaimThatATableIsMissing() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0)) {
+            analyst.assertFails("SELECT * FROM unheard_of", "42P01", "does not exist");
+            cluster.nodes(RoleName.CONTROLLER).forEach(cluster::pause);
+            try {
+                analyst.assertFails("SELECT * FROM unheard_of", "57P03", "controllers");
+            } finally {
+                cluster.nodes(RoleName.CONTROLLER).forEach(cluster::resume);
+            }
+        }
+    }
+
+    @Test
     void exactQueriesSeeEachRowOnceThroughSplitsAndAPausedServer() throws Exception {
         try (ExecutorService faults = Executors.newSingleThreadExecutor();
                 Analyst analyst = new Analyst(cluster, 1)) {

@@ -101,6 +101,20 @@ class WatermarkSettingsTest {
     }
 
     @Test
+    void aConnectionsWatermarksNeverGoBackAcrossTables() throws SQLException {
+        Analyst.createNumbers(cluster, "beside_ledger", 30);
+        try (Analyst analyst = new Analyst(cluster, 0, "SET minitable.max_staleness = '90s'")) {
+            List<Long> seen = new ArrayList<>();
+            for (int i = 0; i < 200; i++) {
+                analyst.run("SELECT count(*) FROM %s TABLESAMPLE BERNOULLI (10)"
+                        .formatted(i % 2 == 0 ? "ledger" : "beside_ledger"));
+                seen.add(analyst.watermark());
+            }
+            assertThat(seen).isSorted();
+        }
+    }
+
+    @Test
     void aStaleAnswerIsRefusedOrMarked() throws SQLException {
         try (Analyst analyst = analyst(0)) {
             analyst.run("SET minitable.read_at = " + insert());

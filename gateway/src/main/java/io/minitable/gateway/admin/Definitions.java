@@ -117,7 +117,7 @@ public final class Definitions {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "a new NOT NULL column needs a DEFAULT, for the rows that exist");
         }
-        if (add.ifTableExists() && context.newestCatalog().table(table).isEmpty()) {
+        if (add.ifTableExists() && context.confirmedCatalog().table(table).isEmpty()) {
             context.session().notice("relation \"" + table + "\" does not exist, skipping");
             return;
         }

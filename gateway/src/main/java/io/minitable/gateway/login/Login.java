@@ -14,6 +14,7 @@ import io.minitable.gateway.wire.Output;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.Catalog;
 import io.minitable.rpc.Cluster;
+import io.minitable.sql.execute.SeenWatermark;
 import io.minitable.sql.fetch.Cancellation;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -52,7 +53,14 @@ public final class Login {
         settings.publish(KnownSettings.USER, user);
         settings.publish(KnownSettings.SUPERUSER, privilege(user) == Privilege.ADMIN ? "on" : "off");
         return new SessionState(
-                processId, user, () -> privilege(user), database, settings, new Transaction(settings), connection);
+                processId,
+                user,
+                () -> privilege(user),
+                database,
+                settings,
+                new Transaction(settings),
+                new SeenWatermark(),
+                connection);
     }
 
     private void authenticate(Connection connection, String user) {

@@ -123,7 +123,9 @@ final class Dispatcher {
                         || attempt == MAX_CATALOGS_TRIED) {
                     throw failure;
                 }
-                Catalog newest = services.controllers().newestCatalog(cancellation);
+                Catalog newest = failure.is(SqlState.UNDEFINED_TABLE) || failure.is(SqlState.UNDEFINED_COLUMN)
+                        ? context.confirmedCatalog()
+                        : context.newestCatalog();
                 if (newest.version() == catalog.version()) {
                     throw failure;
                 }

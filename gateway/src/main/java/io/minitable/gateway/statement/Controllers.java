@@ -52,10 +52,20 @@ public final class Controllers {
 
     /** A catalog with every change so far or, while the controllers cannot be reached, the newest that is here. */
     public Catalog newestCatalog(Cancellation cancellation) {
-        return cancellation.await(cluster.refreshCatalog()
-                .copy()
-                .orTimeout(CATALOG_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(unreachable -> cluster.catalog()));
+        return cancellation.await(refreshed().exceptionally(unreachable -> cluster.catalog()));
+    }
+
+    /** A catalog with every change so far. Fails with 57P03 while the controllers cannot be reached. */
+    public Catalog confirmedCatalog(Cancellation cancellation) {
+        return cancellation.await(refreshed().exceptionally(unreachable -> {
+            throw SqlState.UNAVAILABLE.error(
+                    "this gateway has not heard of a table or column that the statement names, and cannot reach the controllers to ask",
+                    "Check the name, and that most of the controllers are up.");
+        }));
+    }
+
+    private CompletableFuture<Catalog> refreshed() {
+        return cluster.refreshCatalog().copy().orTimeout(CATALOG_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Blocks until queries can read the sample. */

@@ -2,12 +2,10 @@ package io.minitable.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.sql.function.Folding;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,13 +81,9 @@ public final class Interpreter {
             case Scalar.Variable variable -> row[requireNonNull(positions.get(variable))];
             case Scalar.Cast cast -> {
                 Object value = evaluate(cast.value(), row);
-                yield value instanceof Number number ? Folding.number(number, cast.type()) : value;
+                yield value instanceof Number number ? Operators.fitted(number, cast.type()) : value;
             }
-            case Scalar.Call call -> {
-                // A constant that CASE or least() picks has digits of its own, and a query shows those of the type.
-                Object value = call(call, row);
-                yield value instanceof BigDecimal number ? Folding.number(number, call.type()) : value;
-            }
+            case Scalar.Call call -> call(call, row);
             default -> throw new IllegalArgumentException("unsupported: " + scalar);
         };
     }

@@ -76,8 +76,8 @@ final class Operators {
             return null;
         }
         if (isExact(type)) {
-            return (left, right) -> Folding.number(
-                    exact.apply(ValueOrder.exact((Number) left), ValueOrder.exact((Number) right)), type);
+            return (left, right) ->
+                    fitted(exact.apply(ValueOrder.exact((Number) left), ValueOrder.exact((Number) right)), type);
         }
         return (left, right) -> {
             double one = ((Number) left).doubleValue();
@@ -90,6 +90,16 @@ final class Operators {
             }
             return Folding.number(result, type);
         };
+    }
+
+    /** The number in the type. An exact one gains no trailing zeros: in PostgreSQL each numeric has its own scale. */
+    static Object fitted(Number number, SqlType type) {
+        Object fitted = Folding.number(number, type);
+        return fitted instanceof BigDecimal decimal
+                        && !(number instanceof Double || number instanceof Float)
+                        && ValueOrder.exact(number).scale() < decimal.scale()
+                ? ValueOrder.exact(number)
+                : fitted;
     }
 
     private static boolean areComparable(SqlType left, SqlType right) {

@@ -4,6 +4,7 @@ import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Connection;
+import io.minitable.sql.execute.SeenWatermark;
 import java.util.function.Supplier;
 
 /**
@@ -18,6 +19,7 @@ public record SessionState(
         String database,
         SessionSettings settings,
         Transaction transaction,
+        SeenWatermark seenWatermark,
         Connection connection) {
 
     public void notice(String message) {

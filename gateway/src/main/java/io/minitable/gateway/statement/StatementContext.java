@@ -91,6 +91,11 @@ public final class StatementContext {
         return catalog.table(text).orElseGet(() -> catalog.requireTable(userTable(Parser.parseName(text))));
     }
 
+    /** The catalog by which a statement may say that something does not exist. */
+    public Catalog confirmedCatalog() {
+        return services.controllers().confirmedCatalog(cancellation);
+    }
+
     /** For a statement that can afford to ask the controllers first. */
     public Catalog newestCatalog() {
         return services.controllers().newestCatalog(cancellation);
@@ -108,7 +113,7 @@ public final class StatementContext {
 
     public QueryContext queryContext() {
         return new QueryContext(
-                session.settings().reads(), session.transaction().pin(), cancellation);
+                session.settings().reads(), session.transaction().pin(), session.seenWatermark(), cancellation);
     }
 
     /** Starts a user's query, and passes on its notices and its watermark. */
@@ -123,6 +128,7 @@ public final class StatementContext {
                 new QueryContext(
                         session.settings().reads().withSample(null),
                         session.transaction().pin(),
+                        session.seenWatermark(),
                         cancellation));
     }
 

@@ -52,6 +52,7 @@ record BoundAggregates(Scaling scaling, Aggregates aggregates) {
     }
 
     private Scalar moments(Aggregate aggregate, Formula formula) {
+        scaling.note(Caveat.OUTLIERS);
         Scalar value = new Scalar.Raw("CAST({0} AS DOUBLE)", aggregate.arguments(), SqlType.DOUBLE);
         List<Scalar> moments = new ArrayList<>();
         moments.add(aggregates.add(Aggregates.call("count", aggregate.filter(), SqlType.BIGINT, value)));

@@ -8,16 +8,17 @@ import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Variables;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * A query that is ready to run on samples.
  *
  * @param hasSupport whether the relation has an added last column with the sampled rows behind each row
- * @param hasExtremes whether it takes a {@code MIN} or {@code MAX} of sampled rows
+ * @param caveats what the analyst must be told
  * @param steps what was done to each aggregate, for {@code EXPLAIN}
  */
-public record Estimates(Relation relation, boolean hasSupport, boolean hasExtremes, List<String> steps) {
+public record Estimates(Relation relation, boolean hasSupport, Set<Caveat> caveats, List<String> steps) {
     /** Rewrites a query in which the scans that pass the test read a sample of this rate, and stand for their tables. */
     public static Estimates of(Relation query, Variables variables, Rate rate, Predicate<Scan> isSampled) {
         var scaling = new Scaling(variables, rate, true);
@@ -27,7 +28,7 @@ public record Estimates(Relation relation, boolean hasSupport, boolean hasExtrem
             result = new Estimator(scaling, isSampled, List.of()).visit(query);
             result = result.with(rounded(result.relation(), variables));
         }
-        return new Estimates(result.relation(), result.support() != null, scaling.hasExtremes(), scaling.steps());
+        return new Estimates(result.relation(), result.support() != null, scaling.caveats(), scaling.steps());
     }
 
     /** A projection at the top is changed in place, since it shares its {@code SELECT} with the query's order. */

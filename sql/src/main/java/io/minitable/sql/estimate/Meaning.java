@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
     static final Meaning EXACT = new Meaning(Kind.EXACT, null);
     static final Meaning TOTAL = new Meaning(Kind.TOTAL, null);
+    static final Meaning EXTREME = new Meaning(Kind.EXTREME, null);
     static final Meaning STATISTIC = new Meaning(Kind.STATISTIC, null);
 
     Meaning(Kind kind, @Nullable OneRow oneRow) {
@@ -31,6 +32,8 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
         PADDING,
         /** A scaled count or sum, which may be added up further. */
         TOTAL,
+        /** The least or greatest sampled value. */
+        EXTREME,
         /** Any other estimate. */
         STATISTIC,
         /** A window function over sampled rows, whose neighbours on the source are others. */

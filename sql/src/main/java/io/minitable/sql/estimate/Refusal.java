@@ -18,6 +18,12 @@ public enum Refusal {
             "a sample cannot tell which rows of the other table have no match in an outer join",
             "Aggregate columns of the sampled table, as in count(key), use an inner join"),
     AGGREGATE_OF_DISTINCT("a sample cannot estimate a sum or an average of distinct values", "Leave out DISTINCT"),
+    CHECKSUM("a sample cannot estimate bit_xor, which every row changes", "Use TABLESAMPLE for the sampled rows' own"),
+    NEIGHBOUR("a sample lacks the row before or after each of its rows", "Use lag and lead over groups, such as hours"),
+    AT_EXTREME(
+            "too few sampled rows equal the sample's MIN or MAX to tell how many of the table's do",
+            "Compare with a constant or a range"),
+    EQUALITY("a sample cannot tell that an estimated count or sum equals another value", "Compare with < or >"),
     LENGTH_OF_LIST(
             "the length of an array of sampled values is no estimate of their number",
             "Use count(...) or count(DISTINCT ...)"),
@@ -25,7 +31,7 @@ public enum Refusal {
             "a sample cannot apply a threshold on a count that falls between one source row and one sampled row",
             "Each sampled row counts as many. Use a threshold above that"),
     ZERO_COUNT(
-            "a sample cannot tell that a count is zero",
+            "a sample cannot tell that a count or a sum is zero",
             "The rows may exist outside the sample. List the count with minitable_high(count(...))"),
     JOIN(
             "two samples can be joined only on their whole primary keys",

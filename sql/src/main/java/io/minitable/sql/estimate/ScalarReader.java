@@ -85,6 +85,9 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
         if (kind.isEstimate() && rewritten instanceof Call call && ARRAY_LENGTHS.contains(call.name())) {
             throw Refusal.LENGTH_OF_LIST.error();
         }
+        if (rewritten instanceof Call call && comparesWithExtreme(call, operands)) {
+            nested.scaling().note(Caveat.AT_EXTREME);
+        }
         Meaning meaning = switch (rewritten) {
             case Cast _ -> operands.getFirst().meaning();
             case Call call -> new Meaning(kindOf(call.name(), kind, operands), Thresholds.follow(call, operands));
@@ -95,11 +98,22 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
         return new Read(Thresholds.guarded(rewritten, operands), meaning.perGroup(isPerGroup));
     }
 
+    /** Whether it picks the rows that are at the sample's extreme, of which there is one whatever the source has. */
+    private static boolean comparesWithExtreme(Call call, List<Read> operands) {
+        return Set.of("=", ">=", "<=").contains(call.name())
+                && operands.stream().anyMatch(operand -> operand.meaning().kind() == Meaning.Kind.EXTREME)
+                && operands.stream()
+                        .anyMatch(operand ->
+                                !operand.meaning().kind().isEstimate() && !(operand.scalar() instanceof Constant));
+    }
+
     private static Meaning.Kind kindOf(String function, Meaning.Kind highest, List<Read> operands) {
         if (highest == Meaning.Kind.SAMPLED_SIDE && NULL_TOLERANT.contains(function)) {
             return Meaning.Kind.PADDING;
         }
-        return highest == Meaning.Kind.TOTAL && !isLinear(function, operands) ? Meaning.Kind.STATISTIC : highest;
+        return highest == Meaning.Kind.EXTREME || (highest == Meaning.Kind.TOTAL && !isLinear(function, operands))
+                ? Meaning.Kind.STATISTIC
+                : highest;
     }
 
     /** Whether adding up the call's results is the same as calling it on the added-up totals. */
@@ -132,6 +146,9 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
         Lineage inner = nested.visit(subquery.relation()).withoutSupport();
         Scalar rewritten = subquery.withRelation(inner.relation())
                 .map(operand -> read(operand).scalar());
+        if (subquery.kind() == SubqueryKind.ANY && inner.meanings().containsValue(Meaning.EXTREME)) {
+            nested.scaling().note(Caveat.AT_EXTREME);
+        }
         Meaning value = subquery.kind() == SubqueryKind.SCALAR
                 ? inner.meaningOf(inner.relation().columns().getFirst())
                 : Meaning.EXACT;

@@ -28,7 +28,7 @@ final class ScaleAggregates {
     static final String SAMPLE_ROWS = "minitable_sample_rows";
     static final Set<String> TOTALS = Set.of("count", "sum", "regr_count", "regr_sxx", "regr_syy", "regr_sxy");
     private static final Set<String> EXTREMES = Set.of("min", "max", "bool_and", "bool_or", "every");
-    private static final Set<String> LISTS = Set.of("string_agg", "array_agg", "json_agg", "jsonb_agg");
+    static final Set<String> LISTS = Set.of("string_agg", "array_agg", "json_agg", "jsonb_agg");
 
     private final Scaling scaling;
     private final ScalarReader reader;
@@ -180,6 +180,9 @@ final class ScaleAggregates {
         if (name.equals(SAMPLE_ROWS)) {
             return new ScalarReader.Read(aggregates.add(Aggregates.countRows(aggregate.filter())), Meaning.STATISTIC);
         }
+        if (name.equals("bit_xor")) {
+            throw Refusal.CHECKSUM.error();
+        }
         if (aggregate.distinct() && !name.equals("count") && !EXTREMES.contains(name) && !LISTS.contains(name)) {
             throw Refusal.AGGREGATE_OF_DISTINCT.error();
         }
@@ -194,6 +197,7 @@ final class ScaleAggregates {
             return new ScalarReader.Read(bound, Meaning.STATISTIC);
         }
         if (aggregate.distinct() && name.equals("count") && !countsKeys) {
+            scaling.note(Caveat.DISTINCT);
             return new ScalarReader.Read(
                     bounds.distinct(aggregate), new Meaning(Meaning.Kind.STATISTIC, scaling.oneRow()));
         }
@@ -202,12 +206,9 @@ final class ScaleAggregates {
                     scaling.scale(name, aggregates.add(aggregate)),
                     new Meaning(Meaning.Kind.TOTAL, isCount(aggregate) ? scaling.oneRow() : null));
         }
-        if (name.equals("min") || name.equals("max")) {
-            scaling.noteExtreme(name);
-        } else {
-            scaling.note(name + " is not scaled");
-        }
-        return new ScalarReader.Read(aggregates.add(aggregate), Meaning.STATISTIC);
+        scaling.noteUnscaled(name);
+        boolean isExtreme = name.equals("min") || name.equals("max");
+        return new ScalarReader.Read(aggregates.add(aggregate), isExtreme ? Meaning.EXTREME : Meaning.STATISTIC);
     }
 
     static boolean isCount(Aggregate total) {

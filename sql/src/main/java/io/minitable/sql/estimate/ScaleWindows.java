@@ -80,6 +80,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         }
         Aggregate function = window.function();
         if (POSITIONAL.contains(function.name()) || isMoving(window, input.shape())) {
+            notePosition(function.name(), input.shape());
             return new ScalarReader.Read(
                     computed, input.shape().isGroups() ? Meaning.STATISTIC : Meaning.of(Meaning.Kind.POSITIONAL));
         }
@@ -95,16 +96,25 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
             return new ScalarReader.Read(computed, Meaning.STATISTIC);
         }
         ScaleAggregates.checkRows(function, operands, reader);
-        if (function.name().equals("min") || function.name().equals("max")) {
-            scaling.noteExtreme(function.name());
-        }
         if (!ScaleAggregates.TOTALS.contains(function.name())) {
+            scaling.noteUnscaled(function.name());
             return new ScalarReader.Read(computed, Meaning.of(Meaning.Kind.POSITIONAL));
         }
         return new ScalarReader.Read(
                 scaling.scale(function.name(), computed),
                 new Meaning(
                         Meaning.Kind.POSITIONAL, ScaleAggregates.isCount(function) ? scaling.oneRow() : null, true));
+    }
+
+    private void notePosition(String function, Shape shape) {
+        boolean isNeighbour = function.equals("lag") || function.equals("lead");
+        if (shape.isRows() && isNeighbour) {
+            throw Refusal.NEIGHBOUR.error();
+        } else if (!shape.isGroups()) {
+            scaling.note(Caveat.POSITIONS);
+        } else if (isNeighbour) {
+            scaling.note(Caveat.NEIGHBOURS);
+        }
     }
 
     /** Whether it does more with the estimates for each group than a window over groups may. */

@@ -6,6 +6,8 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Variables;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +19,7 @@ final class Scaling {
     private final BigDecimal weight;
     private final boolean rounds;
     private final Set<String> steps = new LinkedHashSet<>();
-    private boolean hasExtremes;
+    private final Set<Caveat> caveats = EnumSet.noneOf(Caveat.class);
     private boolean addsTotals;
 
     /** Totals are left as floating-point numbers, whatever their type, unless this {@code rounds}. */
@@ -60,9 +62,19 @@ final class Scaling {
         steps.add(step);
     }
 
-    void noteExtreme(String name) {
-        hasExtremes = true;
-        steps.add(name + " is the sample's");
+    void note(Caveat caveat) {
+        caveats.add(caveat);
+    }
+
+    /** Notes an aggregate of sampled rows that is not scaled. */
+    void noteUnscaled(String name) {
+        switch (name) {
+            case "min", "max" -> caveats.add(Caveat.EXTREMES);
+            case "bool_and", "bool_or", "every", "bit_and", "bit_or" -> caveats.add(Caveat.EVERY);
+            case String _ when ScaleAggregates.LISTS.contains(name) -> caveats.add(Caveat.LIST);
+            default -> {}
+        }
+        steps.add(name + (name.equals("min") || name.equals("max") ? " is the sample's" : " is not scaled"));
     }
 
     void noteSumOfTotals() {
@@ -74,8 +86,8 @@ final class Scaling {
         return addsTotals && !isWeightWhole();
     }
 
-    boolean hasExtremes() {
-        return hasExtremes;
+    Set<Caveat> caveats() {
+        return Collections.unmodifiableSet(caveats);
     }
 
     List<String> steps() {

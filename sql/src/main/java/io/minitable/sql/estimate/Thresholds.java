@@ -73,20 +73,31 @@ final class Thresholds {
         }
         UnaryOperator<String> passes =
                 value -> countSide == 0 ? value + call.name() + "bar" : "bar" + call.name() + value;
-        MinitableException refusal = Refusal.THRESHOLD.error();
-        String check = "list_transform([{0}], lambda bar: CASE WHEN (%s) <> (%s) THEN error(%s) ELSE bar END)[1]"
-                .formatted(
-                        passes.apply(" {1} "),
-                        passes.apply(" {2} "),
-                        Sql.text("0A000: " + refusal.getMessage() + ". " + refusal.hint()));
+        String check =
+                "list_transform([{0}], lambda bar: CASE WHEN (%1$s) <> (%2$s) THEN error(%3$s) WHEN (%4$s) > (%1$s) THEN error(%5$s) ELSE bar END)[1]"
+                        .formatted(
+                                passes.apply(" {1} "),
+                                passes.apply(" {2} "),
+                                message(Refusal.THRESHOLD),
+                                passes.apply(" {3} "),
+                                message(Refusal.ZERO_COUNT));
         List<Scalar> arguments = new ArrayList<>(call.arguments());
         arguments.set(
                 1 - countSide,
                 new Scalar.Raw(
                         check,
-                        List.of(limit.scalar(), Numbers.real(count.onSource()), Numbers.real(count.onSample())),
+                        List.of(
+                                limit.scalar(),
+                                Numbers.real(count.onSource()),
+                                Numbers.real(count.onSample()),
+                                Numbers.real(count.whenAbsent())),
                         limit.scalar().type()));
         return new Call(call.name(), arguments, call.type());
+    }
+
+    private static String message(Refusal refusal) {
+        MinitableException error = refusal.error();
+        return Sql.text("0A000: " + error.getMessage() + ". " + error.hint());
     }
 
     /** Whether a sum of this is a count by another name, as with {@code CASE WHEN … THEN 1 ELSE 0 END}. */

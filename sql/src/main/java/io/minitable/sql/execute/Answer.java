@@ -1,5 +1,7 @@
 package io.minitable.sql.execute;
 
+import io.minitable.sql.estimate.Caveat;
+import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.tree.Relation;
@@ -9,6 +11,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,9 @@ final class Answer implements QueryResult {
 
     /** With fewer sampled rows than this, even a count is uncertain by more than a third. */
     private static final long FEW_ROWS = 30;
+
+    /** Some sampled row always equals the sample's extreme. Only several show that many of the source's rows do. */
+    private static final long FEW_AT_EXTREME = 5;
 
     private final Execution execution;
     private final Rows rows;
@@ -33,6 +40,7 @@ final class Answer implements QueryResult {
         this.rows = execution.start(finalQuery);
         this.query = query;
         this.cancellation = cancellation;
+        notices.addAll(query.digitNotices());
     }
 
     /** Until the client has a row, a query that fails can be started again. */
@@ -46,15 +54,30 @@ final class Answer implements QueryResult {
     /** Makes this the answer of a sample, if it is still fresh enough once its first rows are there. */
     void certify(SampleView view, ReadSettings settings) {
         computeAhead();
-        notices.add(Freshness.now(view, settings)
+        notices.addFirst(Freshness.now(view, settings)
                 .requireAccepted(settings)
                 .notice(query.origins().largestRate()));
         watermark = OptionalLong.of(view.watermark());
-        long weak = !query.estimates().hasSupport()
-                ? 0
-                : ahead.stream()
-                        .filter(row -> row[row.length - 1] instanceof Number support && support.longValue() < FEW_ROWS)
-                        .count();
+        Set<Caveat> caveats = query.estimates().caveats();
+        if (caveats.contains(Caveat.AT_EXTREME)
+                && query.estimates().hasSupport()
+                && supports().sum() < FEW_AT_EXTREME) {
+            throw Refusal.AT_EXTREME.error();
+        }
+        noteWeakRows();
+        caveats.forEach(caveat -> notices.add(new Notice(false, caveat.notice())));
+    }
+
+    /** The sampled rows behind each of the first rows. */
+    private LongStream supports() {
+        return ahead.stream()
+                .flatMapToLong(row -> query.estimates().hasSupport() && row[row.length - 1] instanceof Number support
+                        ? LongStream.of(support.longValue())
+                        : LongStream.empty());
+    }
+
+    private void noteWeakRows() {
+        long weak = supports().filter(support -> support < FEW_ROWS).count();
         if (weak > 0) {
             String which = ahead.size() == 1
                     ? "the result rests"
@@ -65,9 +88,10 @@ final class Answer implements QueryResult {
                             which + " on fewer than " + FEW_ROWS
                                     + " sampled rows; see minitable_sample_rows(), minitable_low() and minitable_high(), or use a larger sample"));
         }
-        if (query.estimates().hasExtremes()) {
-            notices.add(new Notice(false, "MIN and MAX are the sample's: the table's may be more extreme"));
-        }
+    }
+
+    void warn(String message) {
+        notices.add(new Notice(true, message));
     }
 
     private @Nullable Object @Nullable [] compute() {

@@ -26,6 +26,7 @@ import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.fetch.TabletFetcher;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,11 +79,24 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
-        PreparedQuery query = prepare(bound, context);
+        try {
+            return open(prepare(bound, context, false), context);
+        } catch (MinitableException failure) {
+            if (!Numbers.isOverflow(failure)) {
+                throw failure;
+            }
+            // Perhaps a sum was infinite because one of its values is.
+            return open(prepare(bound, context, true), context);
+        }
+    }
+
+    private Answer open(PreparedQuery query, QueryContext context) {
         if (query.origins().rates().isEmpty()) {
             return engines.start(context.cancellation(), execution -> answer(query, null, execution, context));
         }
         var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
+        // This wait is outside the turn, so that a stuck table takes no turns from the others.
+        choice.awaitEarlierReads();
         SampleTurns turns = Objects.requireNonNullElse(
                         turnsFromRate.floorEntry(query.origins().largestRate()), turnsFromRate.firstEntry())
                 .getValue();
@@ -117,11 +131,14 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
-    private PreparedQuery prepare(BoundQuery bound, QueryContext context) {
-        PreparedQuery query = PreparedQuery.of(bound, context.settings(), cluster.catalog());
+    private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean expectsInfinities) {
+        PreparedQuery query = PreparedQuery.of(bound, context.settings(), cluster.catalog(), expectsInfinities);
         return query.origins().hasSmallTable()
                 ? PreparedQuery.of(
-                        bound, context.settings(), context.cancellation().await(cluster.refreshCatalog()))
+                        bound,
+                        context.settings(),
+                        context.cancellation().await(cluster.refreshCatalog()),
+                        expectsInfinities)
                 : query;
     }
 
@@ -136,13 +153,32 @@ public final class ClusterQueryRunner implements QueryRunner {
                 execution, PreparedQuery.withAge(plan.finalQuery(), freshness), query, context.cancellation());
         if (view != null) {
             answer.certify(view, context.settings());
-            if (context.pin() != null && context.settings().readAt().isEmpty()) {
-                context.pin().set(view.watermark());
+            if (context.settings().readAt().isEmpty()) {
+                remember(view.watermark(), query, answer, context);
             }
-        } else if (execution.usesEngine()) {
+        } else if (execution.usesEngine()
+                || plan.reads().stream()
+                        .anyMatch(read -> read instanceof Read.Partial partial
+                                && partial.query().getAggregated())) {
             answer.computeAhead();
         }
         return answer;
+    }
+
+    private static void remember(long watermark, PreparedQuery query, Answer answer, QueryContext context) {
+        if (watermark < context.seen().highest() && context.settings().markStale()) {
+            answer.warn("this watermark is below that of an earlier read of another table, "
+                    + context.seen().highest());
+        }
+        context.seen()
+                .note(
+                        watermark,
+                        query.origins().rates().keySet().stream()
+                                .map(Table.Stored::id)
+                                .toList());
+        if (context.pin() != null) {
+            context.pin().set(watermark);
+        }
     }
 
     private static Plan.Sharding shardingOf(Catalog catalog) {
@@ -180,7 +216,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
-        PreparedQuery query = prepare(bound, context);
+        PreparedQuery query = prepare(bound, context, false);
         Map<Table.Stored, Rate> rates = query.origins().rates();
         Catalog catalog = rates.isEmpty()
                 ? cluster.catalog()

@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import static io.minitable.sql.value.ValueOrder.compare;
 
+import io.minitable.sql.digits.Recipe;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
@@ -31,7 +32,7 @@ final class DirectScalars {
         return scalar instanceof Variable
                 || scalar instanceof Constant
                 || (scalar instanceof Scalar.Raw raw
-                        && Numbers.inJava(raw).isPresent()
+                        && (Numbers.inJava(raw).isPresent() || Recipe.isMadeBy(raw))
                         && raw.arguments().stream().allMatch(DirectScalars::canCompute));
     }
 
@@ -45,6 +46,13 @@ final class DirectScalars {
     }
 
     static Evaluator compile(Scalar scalar, List<Variable> columns) {
+        if (scalar instanceof Scalar.Raw raw && Recipe.isMadeBy(raw)) {
+            List<Evaluator> parts =
+                    raw.arguments().stream().map(part -> compile(part, columns)).toList();
+            return row -> Recipe.join(parts.stream()
+                    .<@Nullable Object>map(part -> part.valueIn(row))
+                    .toList());
+        }
         if (scalar instanceof Scalar.Raw raw) {
             Numbers.Operation operation = Numbers.inJava(raw).orElseThrow();
             Evaluator first = compile(raw.arguments().getFirst(), columns);

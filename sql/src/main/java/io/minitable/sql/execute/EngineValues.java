@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import io.minitable.core.SqlState;
 import io.minitable.engine.EngineInterval;
+import io.minitable.sql.digits.Recipe;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between the Java values of the engine and those of SQL. */
 final class EngineValues {
-    private static final MathContext FLOATING_DIGITS = new MathContext(16);
+    private static final MathContext FLOATING_DIGITS = new MathContext(15);
 
     private EngineValues() {}
 
@@ -24,6 +25,7 @@ final class EngineValues {
         return switch (value) {
             case null -> null;
             case Number number -> number(number, type);
+            case String recipe when type.is(PgType.NUMERIC) || type.isInteger() -> Recipe.evaluate(recipe, type);
             case LocalDateTime time when type.is(PgType.TIMESTAMPTZ) -> instant(time);
             case EngineInterval interval -> new Interval(interval.months(), interval.days(), interval.micros());
             case List<?> elements ->

@@ -4,9 +4,11 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.Catalog;
 import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
+import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.rewrite.PushFiltersDown;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -22,8 +24,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A query whose tables' origins are chosen and whose estimates are rewritten. All that is left depends on the moment. */
-record PreparedQuery(Estimates estimates, Variables variables, Origins origins, List<Variable> columns) {
-    static PreparedQuery of(BoundQuery query, ReadSettings settings, Catalog catalog) {
+record PreparedQuery(
+        Estimates estimates, ExactDigits digits, Variables variables, Origins origins, List<Variable> columns) {
+    static PreparedQuery of(BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities) {
         Relation relation = PushFiltersDown.apply(Trees.rewrite(query.relation(), PreparedQuery::checkPercentage));
         Origins origins = Origins.choose(relation, settings, catalog);
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
@@ -32,8 +35,24 @@ record PreparedQuery(Estimates estimates, Variables variables, Origins origins, 
                 query.variables(),
                 rate,
                 scan -> !rate.isWhole() && origins.byScan().get(scan) instanceof Origin.Sample);
+        Relation checked = new CheckFloatSums(query.variables(), expectsInfinities).apply(estimates.relation());
         return new PreparedQuery(
-                estimates, query.variables(), origins, query.relation().columns());
+                estimates,
+                ExactDigits.of(checked, query.variables()),
+                query.variables(),
+                origins,
+                query.relation().columns());
+    }
+
+    /** No digit of an estimate is certain, so there the notice would be noise. */
+    List<Notice> digitNotices() {
+        List<String> floating = digits.floatingColumns();
+        return floating.isEmpty() || !estimates.steps().isEmpty()
+                ? List.of()
+                : List.of(new Notice(
+                        false,
+                        "computed in floating point, and shown with at most 15 significant digits: "
+                                + String.join(", ", floating)));
     }
 
     /** A percentage of zero is no rate, but PostgreSQL takes it. */
@@ -50,7 +69,7 @@ record PreparedQuery(Estimates estimates, Variables variables, Origins origins, 
 
     /** The plan for these shards, at this watermark. */
     Plan plan(Plan.Sharding sharding, @Nullable Long watermark) {
-        return Plan.of(fill(estimates.relation(), "minitable_watermark", watermark), variables, origins::of, sharding);
+        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, origins::of, sharding);
     }
 
     /** The plan's final query, given what is known of the answer's age once the rows have been read. */

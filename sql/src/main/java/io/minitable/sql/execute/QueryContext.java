@@ -8,4 +8,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pin the same object for all the queries of a {@code REPEATABLE READ} block; null outside one
  */
-public record QueryContext(ReadSettings settings, @Nullable WatermarkPin pin, Cancellation cancellation) {}
+public record QueryContext(
+        ReadSettings settings, @Nullable WatermarkPin pin, SeenWatermark seen, Cancellation cancellation) {}

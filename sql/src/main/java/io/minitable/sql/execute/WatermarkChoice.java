@@ -64,6 +64,34 @@ final class WatermarkChoice {
         return requireReady(context.cancellation().await(reader.read(tableIds, atLeastBriefly(remaining()))));
     }
 
+    /**
+     * Waits until the tables have reached the watermark that this connection last got from others. An analyst who has asked
+     * for marked answers in place of refusals is kept waiting only briefly.
+     */
+    void awaitEarlierReads() {
+        OptionalLong awaited = context.seen().awaitedBy(tableIds);
+        if (awaited.isEmpty() || fixed().isPresent()) {
+            return;
+        }
+        long earlier = awaited.getAsLong();
+        WatermarkReading reading = current();
+        long endNanos = settings.markStale() ? startNanos + catchUpNanos() : giveUpNanos;
+        while (lowest(reading) < earlier && endNanos - System.nanoTime() > 0) {
+            reading = await(earlier, Duration.ofNanos(Math.min(endNanos - System.nanoTime(), catchUpNanos())));
+            Freshness.now(reading, lowest(reading), settings).requireAccepted(settings);
+        }
+        if (lowest(reading) < earlier && !settings.markStale()) {
+            throw SqlState.TOO_STALE.error(
+                    "the watermark %d has not reached %d, at which this connection has read another table"
+                            .formatted(lowest(reading), earlier),
+                    "minitable.samples shows each sample's watermark. SET minitable.on_stale = 'mark' to get the answer anyway.");
+        }
+    }
+
+    private long catchUpNanos() {
+        return Math.min(CATCH_UP.toMillis(), settings.maxStaleness().toMillis() / 2) * 1_000_000;
+    }
+
     /** If an earlier attempt found a shard unreachable, that is the better explanation of a stale watermark. */
     SampleView choose(@Nullable MinitableException earlier) {
         SampleView view = choose(current());
@@ -110,8 +138,7 @@ final class WatermarkChoice {
     }
 
     private WatermarkReading caughtUp(WatermarkReading first) {
-        long endNanos = startNanos
-                + Math.min(CATCH_UP.toMillis(), settings.maxStaleness().toMillis() / 2) * 1_000_000;
+        long endNanos = startNanos + catchUpNanos();
         WatermarkReading reading = first;
         while (Freshness.now(reading, highest(reading), settings).isStale() && endNanos - System.nanoTime() > 0) {
             reading = await(lowest(reading) + 1, Duration.ofNanos(endNanos - System.nanoTime()));

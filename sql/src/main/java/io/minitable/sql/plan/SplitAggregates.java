@@ -108,7 +108,7 @@ final class SplitAggregates {
                 "sum",
                 aggregate.filter(),
                 type,
-                Spreads.square(aggregate.arguments().getFirst()));
+                Numbers.square(aggregate.arguments().getFirst()));
         return Spreads.of(
                 aggregate,
                 count(aggregate),

@@ -1,5 +1,6 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -13,20 +14,14 @@ import java.util.Set;
  * nearly equal numbers, so it is only for integers of up to 32 bits, whose squares add up exactly.
  */
 final class Spreads {
-    private static final Set<String> NAMES =
-            Set.of("stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop");
 
     private Spreads() {}
 
     static boolean isMergeable(Aggregate aggregate) {
-        return NAMES.contains(aggregate.name())
+        return Aggregates.SPREADS.contains(aggregate.name())
                 && !aggregate.distinct()
                 && Set.of(PgType.INT2, PgType.INT4)
                         .contains(aggregate.arguments().getFirst().type().kind());
-    }
-
-    static Scalar square(Scalar value) {
-        return new Scalar.Raw("CAST({0} AS BIGINT) * {0}", List.of(value), SqlType.BIGINT);
     }
 
     /** The squares are first taken about the integer nearest the mean, exactly, which leaves little to cancel. */

@@ -16,10 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the aggregates of an aggregation that is being rewritten, each one once. */
 public final class Aggregates {
+    public static final Set<String> SPREADS =
+            Set.of("stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop");
+
     private final Variables variables;
     private final Map<Scalar, Variable> collected = new LinkedHashMap<>();
 

@@ -2,6 +2,7 @@ package io.minitable.sql.rewrite;
 
 import static io.minitable.sql.value.ValueOrder.exact;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.tree.Scalar;
@@ -24,6 +25,9 @@ public final class Numbers {
     private static final String OR_ZERO = "coalesce({0}, 0)";
     private static final String AVERAGE = "CAST({0} AS DOUBLE) / nullif({1}, 0)";
     private static final String AS_DOUBLE = "::DOUBLE";
+    private static final String OVERFLOW = "value out of range: overflow";
+    private static final String FINITE =
+            "CASE WHEN NOT isfinite({0}) THEN error('22003: " + OVERFLOW + "') ELSE {0} END";
 
     private Numbers() {}
 
@@ -46,7 +50,7 @@ public final class Numbers {
         return isExact(type) || isDouble(type);
     }
 
-    private static boolean isExact(SqlType type) {
+    public static boolean isExact(SqlType type) {
         return type.isInteger() || type.isFixedNumeric();
     }
 
@@ -78,11 +82,31 @@ public final class Numbers {
         return new Scalar.Raw(AVERAGE, List.of(sum, count), SqlType.DOUBLE);
     }
 
+    /** The exact square of an integer of up to 32 bits, or of a fixed numeric. */
+    public static Scalar square(Scalar value) {
+        SqlType type = value.type();
+        SqlType wide = type.isInteger() ? SqlType.BIGINT : SqlType.numeric(SqlType.MAX_DIGITS, type.scale());
+        return new Scalar.Raw(
+                CAST + DuckDbSql.type(wide) + ") * {0}",
+                List.of(value),
+                type.isInteger() ? wide : SqlType.numeric(SqlType.MAX_DIGITS, 2 * type.scale()));
+    }
+
+    /** The total, which has overflowed if it is not finite. */
+    static Scalar finite(Scalar total) {
+        return new Scalar.Raw(FINITE, List.of(total), total.type());
+    }
+
+    static Scalar finiteUnless(Scalar total, Scalar infinities) {
+        return new Scalar.Raw(
+                "CASE WHEN {1} > 0 THEN {0} ELSE " + FINITE + " END", List.of(total, infinities), total.type());
+    }
+
     /** The total without the wrappers above, none of which changes the order of two totals. */
     public static Scalar unscaled(Scalar total) {
         return total instanceof Scalar.Raw raw
                         && raw.arguments().size() == 1
-                        && Stream.of(CAST, TIMES, OR_ZERO).anyMatch(raw.template()::startsWith)
+                        && Stream.of(CAST, TIMES, OR_ZERO, FINITE).anyMatch(raw.template()::startsWith)
                 ? unscaled(raw.arguments().getFirst())
                 : total;
     }
@@ -97,6 +121,7 @@ public final class Numbers {
                         ? null
                         : switch (raw.template()) {
                             case OR_ZERO -> (Operation) (count, _) -> count == null ? (Number) 0L : count;
+                            case FINITE -> (Operation) (total, _) -> requireFinite(total);
                             case AVERAGE ->
                                 (Operation) (sum, count) -> sum == null || count == null || count.longValue() == 0
                                         ? null
@@ -107,6 +132,18 @@ public final class Numbers {
                             case String cast when cast.startsWith(CAST) -> cast(from, raw.type());
                             default -> null;
                         });
+    }
+
+    public static boolean isOverflow(MinitableException failure) {
+        return failure.is(SqlState.NUMERIC_OUT_OF_RANGE)
+                && String.valueOf(failure.getMessage()).contains(OVERFLOW);
+    }
+
+    private static @Nullable Number requireFinite(@Nullable Number total) {
+        if (total != null && !Double.isFinite(total.doubleValue())) {
+            throw SqlState.NUMERIC_OUT_OF_RANGE.error(OVERFLOW);
+        }
+        return total;
     }
 
     public static Number add(Number one, Number other) {

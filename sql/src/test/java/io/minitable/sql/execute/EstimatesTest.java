@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.estimate.Caveat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -223,8 +225,14 @@ class EstimatesTest {
                 SELECT code FROM langs LEFT JOIN (SELECT lang, count(*) n FROM docs GROUP BY 1) g ON lang = code WHERE coalesce(n, 0) = 0
                 SELECT code FROM langs LEFT JOIN (SELECT lang, count(*) n FROM docs GROUP BY 1) g ON lang = code WHERE n IS NULL
                 SELECT host FROM docs GROUP BY 1 HAVING count(*) FILTER (WHERE NOT ok) = 0
-                SELECT * FROM docs TABLESAMPLE BERNOULLI (1)
-                """.lines();
+                SELECT host FROM docs GROUP BY 1 HAVING sum(bytes) = 0
+            SELECT host FROM docs GROUP BY 1 HAVING sum(bytes) FILTER (WHERE NOT ok) IS NULL
+            SELECT host FROM docs GROUP BY 1 HAVING count(*) FILTER (WHERE ok) = count(*)
+            SELECT code, CASE WHEN (SELECT count(*) FROM docs WHERE lang = code) = 0 THEN 'unused' ELSE 'used' END FROM langs
+            SELECT url, fetched - lag(fetched) OVER (PARTITION BY host ORDER BY fetched, url) FROM docs
+            SELECT bit_xor(bytes) FROM docs
+            SELECT * FROM docs TABLESAMPLE BERNOULLI (1)
+            """.lines();
     }
 
     @ParameterizedTest
@@ -254,6 +262,30 @@ class EstimatesTest {
         assertThat(tables.run(hosts + "count(*) > (SELECT count(*) * 10 FROM langs)", "10%", 2))
                 .isNotEmpty()
                 .containsExactlyInAnyOrderElementsOf(tables.run(hosts + "count(*) > 40", "10%", 2));
+    }
+
+    @Test
+    void aTestForZeroAgainstAComputedValueIsRefused() {
+        assertThatThrownBy(() -> tables.run(
+                        "SELECT host FROM docs GROUP BY 1 HAVING count(*) FILTER (WHERE ok) < (SELECT count(*) / 4 FROM langs)",
+                        "10%",
+                        2))
+                .hasMessageContaining("is zero");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+        SELECT bool_and(ok) FROM docs;                                   EVERY
+        SELECT array_agg(DISTINCT host) FROM docs;                       LIST
+        SELECT url, row_number() OVER (ORDER BY bytes) FROM docs;        POSITIONS
+        SELECT lag(count(*)) OVER (ORDER BY host) FROM docs GROUP BY host; NEIGHBOURS
+        SELECT count(DISTINCT host) FROM docs;                           DISTINCT
+        SELECT minitable_high(sum(bytes)) FROM docs;                     OUTLIERS
+        SELECT url FROM docs WHERE bytes = (SELECT max(bytes) FROM docs); AT_EXTREME
+        """)
+    void whatNeedsCareHasANoticeBelowTheWholeTable(String sql, Caveat caveat) {
+        assertThat(tables.prepare(sql, "10%").estimates().caveats()).contains(caveat);
+        assertThat(tables.prepare(sql, "100%").estimates().caveats()).isEmpty();
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.bind.Routine;
+import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Formula;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -91,7 +93,8 @@ final class LocalTables implements Namespace, AutoCloseable {
         return PreparedQuery.of(
                 bind(sql),
                 ReadSettings.DEFAULTS.withSample(rate == null ? null : Rate.parse(rate)),
-                new Catalog(catalog.build()));
+                new Catalog(catalog.build()),
+                false);
     }
 
     BoundQuery bind(String sql) {
@@ -128,7 +131,8 @@ final class LocalTables implements Namespace, AutoCloseable {
             return new Relation.Raw(reads.getLast().name(), scan.columns());
         });
         var query = new PreparedQuery(
-                new Estimates(relation, false, false, List.of()),
+                new Estimates(relation, false, Set.of(), List.of()),
+                new ExactDigits(relation, List.of()),
                 bound.variables(),
                 new Origins(Map.of()),
                 relation.columns());

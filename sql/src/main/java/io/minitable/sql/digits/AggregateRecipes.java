@@ -1,0 +1,84 @@
+package io.minitable.sql.digits;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Finds the recipe of an average, a variance or a standard deviation, from exact counts and sums of the same rows.
+ *
+ * @param beside computes another aggregate beside the original
+ */
+record AggregateRecipes(Aggregate original, Function<Aggregate, Scalar> beside) {
+    /** The squares of more digits could overflow as they are added up. */
+    private static final int MAX_SQUARED_DIGITS = 14;
+
+    private static final long BILLION = 1_000_000_000;
+
+    Optional<Scalar> find() {
+        if (!original.type().isFloatingNumeric()
+                || original.arguments().size() != 1
+                || !Numbers.isExact(value().type())) {
+            return Optional.empty();
+        }
+        if (original.name().equals("avg")) {
+            return Optional.of(Recipe.sequence(sum(value()), Recipe.of(count()), Recipe.word("/")));
+        }
+        if (!Aggregates.SPREADS.contains(original.name())
+                || original.distinct()
+                || value().type().precision() > MAX_SQUARED_DIGITS) {
+            return Optional.empty();
+        }
+        Scalar enough =
+                original.name().endsWith("_pop") ? count() : Scalars.call("nullif", count(), Scalars.integer(1));
+        return Optional.of(Recipe.sequence(Recipe.of(enough), sum(value()), squares(), Recipe.word(original.name())));
+    }
+
+    private Scalar value() {
+        return original.arguments().getFirst();
+    }
+
+    private Scalar squares() {
+        if (!value().type().is(PgType.INT8)) {
+            return sum(Numbers.square(value()));
+        }
+        // (h × 10⁹ + l)² = (h² × 10⁹ + 2hl) × 10⁹ + l²
+        String high = "CAST({0} // " + BILLION + " AS HUGEINT)";
+        String low = "({0} % " + BILLION + ")";
+        Scalar shift = Recipe.sequence(Recipe.word(BILLION), Recipe.word("*"));
+        Scalar plus = Recipe.word("+");
+        return Recipe.sequence(
+                sumOf(high + " * " + high),
+                shift,
+                sumOf(high + " * 2 * " + low),
+                plus,
+                shift,
+                sumOf(low + " * " + low),
+                plus);
+    }
+
+    private Scalar sumOf(String template) {
+        return sum(new Scalar.Raw(template, List.of(value()), SqlType.numeric(SqlType.MAX_DIGITS, 0)));
+    }
+
+    private Scalar sum(Scalar addend) {
+        return Recipe.of(like(
+                "sum", addend, SqlType.numeric(SqlType.MAX_DIGITS, addend.type().scale())));
+    }
+
+    private Scalar count() {
+        return like("count", value(), SqlType.BIGINT);
+    }
+
+    private Scalar like(String name, Scalar argument, SqlType type) {
+        return beside.apply(new Aggregate(
+                name, List.of(argument), original.distinct(), original.filter(), List.of(), original.side(), type));
+    }
+}

@@ -1,0 +1,71 @@
+package io.minitable.sql.digits;
+
+import io.minitable.core.SqlState;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** The operations on numerics for which PostgreSQL chooses a scale of its own, from the sizes of the operands. */
+final class Arithmetic {
+    private static final int SIGNIFICANT_DIGITS = 16;
+    private static final int MAX_SCALE = 1_000;
+    private static final int MAX_STORED_SCALE = 16_383;
+    private static final int MAX_WHOLE_DIGITS = 131_072;
+
+    /** PostgreSQL stores a numeric in groups of four digits, counted from the point. */
+    private static final int GROUP_DIGITS = 4;
+
+    private Arithmetic() {}
+
+    static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+        requireNonZero(divisor);
+        int group = group(dividend) - group(divisor) - (leadingGroup(dividend) <= leadingGroup(divisor) ? 1 : 0);
+        int scale = Math.max(SIGNIFICANT_DIGITS - GROUP_DIGITS * group, Math.max(dividend.scale(), divisor.scale()));
+        return dividend.divide(divisor, Math.min(scale, MAX_SCALE), RoundingMode.HALF_UP);
+    }
+
+    static BigDecimal remainder(BigDecimal dividend, BigDecimal divisor) {
+        requireNonZero(divisor);
+        return dividend.remainder(divisor).setScale(Math.max(dividend.scale(), divisor.scale()), RoundingMode.DOWN);
+    }
+
+    static BigDecimal root(BigDecimal value) {
+        if (value.signum() < 0) {
+            throw new SqlState("2201F").error("cannot take square root of a negative number");
+        }
+        int scale = Math.max(SIGNIFICANT_DIGITS - (2 * group(value) + 1), value.scale());
+        return root(value, Math.min(scale, MAX_SCALE));
+    }
+
+    static BigDecimal root(BigDecimal value, int scale) {
+        var enough = new MathContext(value.precision() + scale + 2, RoundingMode.DOWN);
+        return value.sqrt(enough).setScale(scale, RoundingMode.HALF_UP);
+    }
+
+    /** The divisor is the count for a population, and one less for a sample. */
+    static BigDecimal variance(BigDecimal count, BigDecimal sum, BigDecimal squares, BigDecimal divisor) {
+        BigDecimal spread = count.multiply(squares).subtract(sum.multiply(sum));
+        return spread.signum() == 0 ? BigDecimal.ZERO : divide(spread, count.multiply(divisor));
+    }
+
+    /** A numeric has no negative scale: 1,200 rounded to hundreds keeps its zeros. */
+    static BigDecimal cut(BigDecimal value, int digits, RoundingMode mode) {
+        int scale = Math.clamp(digits, -MAX_WHOLE_DIGITS, MAX_STORED_SCALE);
+        return value.setScale(scale, mode).setScale(Math.max(scale, 0), mode);
+    }
+
+    private static void requireNonZero(BigDecimal divisor) {
+        if (divisor.signum() == 0) {
+            throw new SqlState("22012").error("division by zero");
+        }
+    }
+
+    /** The place of the first group that is not zero: 0 for the units to the thousands, -1 just after the point. */
+    private static int group(BigDecimal value) {
+        return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, GROUP_DIGITS);
+    }
+
+    private static int leadingGroup(BigDecimal value) {
+        return value.abs().movePointLeft(GROUP_DIGITS * group(value)).intValue();
+    }
+}

@@ -1,0 +1,46 @@
+package io.minitable.sql.digits;
+
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A query that yields recipes in place of the numerics whose digits the engine would get wrong.
+ *
+ * <pre>
+ * Project[a / 2](Aggregation[a = avg(x)](rows))  →  Project["s;n;/;2;/"](Aggregation[a, s = sum(x), n = count(x)](rows))
+ * </pre>
+ *
+ * @param floatingColumns the names of the numerics that are left as doubles
+ */
+public record ExactDigits(Relation relation, List<String> floatingColumns) {
+    public static ExactDigits of(Relation query, Variables variables) {
+        Project top =
+                query instanceof Project project ? project : new Project(query, Binding.passThrough(query.columns()));
+        Relation rows = top.input();
+        List<Binding> columns = new ArrayList<>();
+        List<String> floating = new ArrayList<>();
+        for (Binding column : top.bindings()) {
+            String name = column.variable().name();
+            Optional<RecipeSearch.Found> found = new RecipeSearch(variables).of(rows, column.value());
+            if (found.isPresent()) {
+                rows = found.get().relation();
+            } else if (isFloating(column)) {
+                floating.add(name);
+            }
+            columns.add(found.map(exact -> variables.bind(name, exact.recipe())).orElse(column));
+        }
+        return new ExactDigits(columns.equals(top.bindings()) ? query : new Project(rows, columns), floating);
+    }
+
+    private static boolean isFloating(Binding column) {
+        SqlType type = column.variable().type();
+        return (type.kind().isArray() ? type.element() : type).isFloatingNumeric()
+                && ScalarRecipes.asOperand(column.value()).isEmpty();
+    }
+}

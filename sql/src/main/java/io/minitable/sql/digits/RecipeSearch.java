@@ -1,0 +1,185 @@
+package io.minitable.sql.digits;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Query.SetOperator;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.SetOperation;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Follows one column of a result down to where it is computed, and brings its operands up. The recipe is put together
+ * as late as it can be, so that rows which a limit drops cost nothing.
+ */
+final class RecipeSearch {
+    /** A value that each of many nested queries uses twice would have a recipe of exponential length. */
+    private static final int MAX_STEPS = 2_000;
+
+    private static final Set<String> NEIGHBOURS = Set.of("lag", "lead", "first_value", "last_value");
+
+    private final Variables variables;
+    private int steps;
+
+    /** A relation with more columns than before, and a recipe in terms of them. */
+    record Found(Relation relation, Scalar recipe) {}
+
+    RecipeSearch(Variables variables) {
+        this.variables = variables;
+    }
+
+    /** The recipe of an expression over the relation's rows. */
+    Optional<Found> of(Relation rows, Scalar value) {
+        if (Scalars.isVolatile(value)) {
+            return Optional.empty();
+        }
+        var widened = new AtomicReference<>(rows);
+        return new ScalarRecipes(part -> part instanceof Subquery subquery
+                        ? subquery(subquery)
+                        : column(widened.get(), (Variable) part).map(found -> {
+                            widened.set(found.relation);
+                            return found.recipe;
+                        }))
+                .of(value)
+                .map(recipe -> new Found(widened.get(), recipe));
+    }
+
+    private Optional<Found> column(Relation relation, Variable column) {
+        if (++steps > MAX_STEPS || !relation.columns().contains(column)) {
+            return Optional.empty();
+        }
+        return switch (relation) {
+            case Project project -> projected(project, column);
+            case Aggregation aggregation -> aggregated(aggregation, column);
+            case Windowing windowing when !windowing.input().columns().contains(column) -> windowed(windowing, column);
+            case Join join -> joined(join, column);
+            case SetOperation union when union.all() && union.operator() == SetOperator.UNION -> united(union, column);
+            case Relation.Filter _, Relation.Sort _, Relation.Limit _, Relation.Unnest _, Windowing _ ->
+                column(relation.inputs().getFirst(), column)
+                        .map(found -> new Found(relation.map(_ -> found.relation, scalar -> scalar), found.recipe));
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<Found> projected(Project project, Variable column) {
+        return definition(project.bindings(), column)
+                .flatMap(value -> of(project.input(), value))
+                .map(found -> {
+                    List<Binding> bindings = new ArrayList<>(project.bindings());
+                    Scalar recipe = Trees.isMovable(found.recipe)
+                            ? Trees.replace(found.recipe, part -> part instanceof Variable ? add(bindings, part) : part)
+                            : add(bindings, found.recipe);
+                    return new Found(new Project(found.relation, bindings), recipe);
+                });
+    }
+
+    private Optional<Found> aggregated(Aggregation groups, Variable column) {
+        List<Binding> aggregates = new ArrayList<>(groups.aggregates());
+        return definition(aggregates, column)
+                .filter(value -> value instanceof Aggregate && !Scalars.isVolatile(value))
+                .flatMap(value -> new AggregateRecipes((Aggregate) value, other -> add(aggregates, other)).find())
+                .map(recipe -> new Found(
+                        new Aggregation(groups.input(), groups.keys(), groups.groupingSets(), aggregates), recipe));
+    }
+
+    private Optional<Found> windowed(Windowing windowing, Variable column) {
+        List<Binding> windows = new ArrayList<>(windowing.windows());
+        Window window = (Window) definition(windows, column).orElseThrow();
+        Aggregate function = window.function();
+        if (Scalars.isVolatile(window)) {
+            return Optional.empty();
+        }
+        // The third argument of lag and lead is another value.
+        if (NEIGHBOURS.contains(function.name()) && function.arguments().size() < 3) {
+            return of(windowing.input(), function.arguments().getFirst()).map(found -> {
+                List<Scalar> arguments = new ArrayList<>(function.arguments());
+                arguments.set(0, found.recipe);
+                Variable recipe = add(
+                        windows, over(window, Scalars.aggregate(function.name(), arguments.toArray(Scalar[]::new))));
+                return new Found(new Windowing(found.relation, windows), recipe);
+            });
+        }
+        return new AggregateRecipes(function, other -> add(windows, over(window, other)))
+                .find()
+                .map(recipe -> new Found(new Windowing(windowing.input(), windows), recipe));
+    }
+
+    private static Window over(Window window, Aggregate function) {
+        return new Window(function, window.partition(), window.order(), window.frame());
+    }
+
+    /** The recipe is made below the join, so that it is NULL in the rows that an outer join adds. */
+    private Optional<Found> joined(Join join, Variable column) {
+        boolean isLeft = join.left().columns().contains(column);
+        return column(isLeft ? join.left() : join.right(), column).map(found -> {
+            Project side = withRecipe(found, found.relation.columns());
+            return new Found(
+                    new Join(join.kind(), isLeft ? side : join.left(), isLeft ? join.right() : side, join.condition()),
+                    side.columns().getLast());
+        });
+    }
+
+    private Optional<Found> united(SetOperation union, Variable column) {
+        int position = union.columns().indexOf(column);
+        List<Relation> sides = new ArrayList<>();
+        boolean isNeeded = false;
+        for (Relation side : union.inputs()) {
+            Variable value = side.columns().get(position);
+            Optional<Found> own = column(side, value);
+            own.or(() -> ScalarRecipes.asOperand(value).map(recipe -> new Found(side, recipe)))
+                    .ifPresent(found -> sides.add(withRecipe(found, side.columns())));
+            isNeeded |= own.isPresent();
+        }
+        if (!isNeeded || sides.size() < 2) {
+            return Optional.empty();
+        }
+        Variable recipe = variables.create("recipe", SqlType.TEXT);
+        List<Variable> columns = Trees.append(union.columns(), recipe);
+        return Optional.of(new Found(
+                new SetOperation(SetOperator.UNION, true, sides.getFirst(), sides.getLast(), columns), recipe));
+    }
+
+    private Optional<Scalar> subquery(Subquery subquery) {
+        return column(subquery.relation(), subquery.relation().columns().getFirst())
+                .map(found -> new Subquery(
+                        subquery.kind(),
+                        subquery.operands(),
+                        subquery.operator(),
+                        withRecipe(found, List.of()),
+                        SqlType.TEXT));
+    }
+
+    private Project withRecipe(Found found, List<Variable> kept) {
+        return new Project(
+                found.relation, Trees.append(Binding.passThrough(kept), variables.bind("recipe", found.recipe)));
+    }
+
+    private static Optional<Scalar> definition(List<Binding> bindings, Variable column) {
+        return Optional.ofNullable(Trees.definitions(bindings).get(column));
+    }
+
+    private Variable add(List<Binding> bindings, Scalar value) {
+        for (Binding binding : bindings) {
+            if (binding.value().equals(value)) {
+                return binding.variable();
+            }
+        }
+        bindings.add(variables.bind("operand", value));
+        return bindings.getLast().variable();
+    }
+}

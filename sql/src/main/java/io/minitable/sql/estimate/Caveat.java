@@ -1,0 +1,25 @@
+package io.minitable.sql.estimate;
+
+/** What an analyst must know to read a sample's answer rightly. Each is sent as a notice. */
+public enum Caveat {
+    EXTREMES("MIN and MAX are the sample's: the table's may be more extreme"),
+    AT_EXTREME("the rows that equal a MIN or MAX are those at the sample's, which may not be the table's"),
+    EVERY("bool_and and bool_or see only the sampled rows: an exception may lie outside the sample"),
+    LIST("the list has only the sampled rows' values: rare ones may be missing"),
+    POSITIONS("row numbers, ranks and window frames count only the sampled rows"),
+    NEIGHBOURS("lag and lead see only the groups that have sampled rows: rare groups may be missing"),
+    DISTINCT(
+            "count(DISTINCT) is extrapolated, and can be off severalfold when most sampled values occur once; see minitable_low() and minitable_high()"),
+    OUTLIERS(
+            "the bounds of a sum or an average do not allow for outliers so rare that the sample has none: under 3 in minitable_sample_rows()");
+
+    private final String notice;
+
+    Caveat(String notice) {
+        this.notice = notice;
+    }
+
+    public String notice() {
+        return notice;
+    }
+}

@@ -1,0 +1,92 @@
+package io.minitable.sql.rewrite;
+
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Fails a sum or an average of doubles that overflows, where the engine would give infinity. Telling that from an
+ * infinity or a NaN among the values takes a test on every row. So a query first runs without the test, and fails on any
+ * total that is not finite, and only then is it run again with it.
+ *
+ * <pre>
+ * Aggregation[s = sum(x)](rows)  →  Project[s = finite(t)](Aggregation[t = sum(x)](rows))
+ * </pre>
+ */
+public record CheckFloatSums(Variables variables, boolean testsEachRow) {
+    public Relation apply(Relation query) {
+        return Trees.rewrite(query, operator -> switch (operator) {
+            case Aggregation groups ->
+                checked(
+                        groups,
+                        groups.aggregates(),
+                        totals -> new Aggregation(groups.input(), groups.keys(), groups.groupingSets(), totals));
+            case Windowing windowing ->
+                checked(windowing, windowing.windows(), totals -> new Windowing(windowing.input(), totals));
+            default -> operator;
+        });
+    }
+
+    private Relation checked(Relation operator, List<Binding> folds, Function<List<Binding>, Relation> rebuild) {
+        List<Binding> computed = new ArrayList<>();
+        Map<Variable, Scalar> checks = new HashMap<>();
+        for (Binding fold : folds) {
+            if (!isFloatSum(functionOf(fold.value()))) {
+                computed.add(fold);
+                continue;
+            }
+            computed.add(variables.bind("total", fold.value()));
+            Variable total = computed.getLast().variable();
+            if (testsEachRow) {
+                computed.add(variables.bind("infinities", infinitiesAmong(fold.value())));
+                checks.put(
+                        fold.variable(),
+                        Numbers.finiteUnless(total, computed.getLast().variable()));
+            } else {
+                checks.put(fold.variable(), Numbers.finite(total));
+            }
+        }
+        return checks.isEmpty()
+                ? operator
+                : new Project(
+                        rebuild.apply(computed),
+                        operator.columns().stream()
+                                .map(column -> new Binding(column, checks.getOrDefault(column, column)))
+                                .toList());
+    }
+
+    private static Aggregate functionOf(Scalar fold) {
+        return fold instanceof Window window ? window.function() : (Aggregate) fold;
+    }
+
+    /** The sums of powers behind an interval are not checked: their overflow only opens a side. */
+    private static boolean isFloatSum(Aggregate aggregate) {
+        return (aggregate.name().equals("sum") || aggregate.name().equals("avg"))
+                && aggregate.type().is(PgType.FLOAT8)
+                && aggregate.arguments().getFirst().type().is(PgType.FLOAT8)
+                && !(aggregate.arguments().getFirst() instanceof Scalar.Raw);
+    }
+
+    private static Scalar infinitiesAmong(Scalar fold) {
+        Aggregate sum = functionOf(fold);
+        Scalar isInfinite = new Scalar.Raw("CAST(NOT isfinite({0}) AS INTEGER)", sum.arguments(), SqlType.INTEGER);
+        Aggregate count = Aggregates.call("sum", sum.filter(), SqlType.BIGINT, isInfinite);
+        return fold instanceof Window window
+                ? new Window(count, window.partition(), window.order(), window.frame())
+                : count;
+    }
+}
