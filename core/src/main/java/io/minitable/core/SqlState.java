@@ -10,7 +10,6 @@ public record SqlState(String code) {
     public static final SqlState NUMERIC_OUT_OF_RANGE = new SqlState("22003");
     public static final SqlState INVALID_DATETIME_FORMAT = new SqlState("22007");
     public static final SqlState DATETIME_OVERFLOW = new SqlState("22008");
-    public static final SqlState DIVISION_BY_ZERO = new SqlState("22012");
     public static final SqlState INVALID_CHARACTER = new SqlState("22021");
     public static final SqlState INVALID_PARAMETER_VALUE = new SqlState("22023");
     public static final SqlState INVALID_TEXT_REPRESENTATION = new SqlState("22P02");

@@ -1,7 +1,7 @@
 /**
  * The values that every other module speaks in: keys and their ranges, the hash and its bands, schemas and rows.
  *
- * <p>All of them are immutable, except {@link io.minitable.core.KeyRangeMap}. Keys and row values describe their own
+ * <p>The values are immutable, except {@link io.minitable.core.KeyRangeMap}. Keys and row values describe their own
  * layout, so a tablet can hash, order and merge them without a schema.
  */
 @NullMarked

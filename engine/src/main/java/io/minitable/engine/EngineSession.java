@@ -214,18 +214,6 @@ public final class EngineSession implements AutoCloseable {
         interrupter.stop(reason);
     }
 
-    /** Cancels the session after {@code limit}, unless this is called again or the limit is lifted. */
-    public void limitTime(Duration limit) {
-        interrupter.stopAfter(
-                limit.toNanos(),
-                () -> cancel(SqlState.QUERY_CANCELED.error("canceling statement due to statement timeout")));
-    }
-
-    /** Removes the limit that {@link #limitTime} set. */
-    public void liftTimeLimit() {
-        interrupter.clearDeadline();
-    }
-
     <T extends @Nullable Object> T call(Call<T> call) {
         interrupter.enter();
         try {
@@ -245,7 +233,6 @@ public final class EngineSession implements AutoCloseable {
 
     @Override
     public void close() {
-        interrupter.clearDeadline();
         try {
             connection.close();
         } catch (SQLException e) {

@@ -6,7 +6,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.duckdb.DuckDBConnection;
@@ -41,7 +40,6 @@ final class Interrupter {
     private final DuckDBConnection connection;
     private final ScheduledExecutorService timer;
     private volatile @Nullable MinitableException reason;
-    private @Nullable Future<?> deadline;
     private boolean busy;
 
     Interrupter(DuckDBConnection connection, ScheduledExecutorService timer) {
@@ -70,18 +68,6 @@ final class Interrupter {
         if (reason == null) {
             reason = why;
             interruptWhileBusy();
-        }
-    }
-
-    synchronized void stopAfter(long nanos, Runnable stopper) {
-        clearDeadline();
-        deadline = timer.schedule(stopper, nanos, TimeUnit.NANOSECONDS);
-    }
-
-    synchronized void clearDeadline() {
-        if (deadline != null) {
-            deadline.cancel(false);
-            deadline = null;
         }
     }
 

@@ -12,12 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatches {
     private RowBatches() {}
 
-    /** Whether {@link #rows} can read a batch. One with lists has to be loaded into a session. */
-    public static boolean decodable(RowBatch batch) {
-        return batch.getTypesList().stream().noneMatch(type -> CellType.of(type) == CellType.LIST);
-    }
-
-    /** The rows of a {@link #decodable} batch. */
+    /** The rows of a batch without lists. One with lists has to be loaded into a session. */
     public static List<@Nullable Object[]> rows(RowBatch batch) {
         CellType[] cells = CellType.of(batch.getTypesList());
         CodedInputStream in = batch.getCells().newCodedInput();

@@ -2,8 +2,7 @@
  * Embedded DuckDB, as sample servers, tablet servers and gateways all use it.
  *
  * <p>An {@link io.minitable.engine.Engine} is one locked-down instance with bounded memory and
- * threads. Work runs in an {@link io.minitable.engine.EngineSession}, which can be cancelled or
- * given a time limit. Results travel between engines as row batches, without loss.
+ * threads. Work runs in an {@link io.minitable.engine.EngineSession}, which can be cancelled. Results travel between engines as row batches, without loss.
  *
  * <p>Invariants: SQL reaches no file outside the engine's directory and changes no setting; every
  * failure is a {@code MinitableException} with PostgreSQL's SQLSTATE; nothing depends on the

@@ -7,6 +7,8 @@ import io.minitable.core.MinitableException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,8 +81,8 @@ class EngineTest {
     }
 
     @Test
-    void aTimeLimitStopsAnEndlessQuery() {
-        session.limitTime(Duration.ofMillis(50));
+    void aCancelStopsAnEndlessQuery() {
+        cancelAfter(Duration.ofMillis(50));
 
         assertFails("57014", () -> drain("SELECT count(*) FROM " + ENDLESS + " WHERE i % 7 = 8"));
     }
@@ -88,10 +90,15 @@ class EngineTest {
     @Test
     void aStreamThatStallsAfterItsFirstRowsIsCancelledRatherThanCutShort() {
         try (ResultCursor cursor = session.query("SELECT i FROM " + ENDLESS + " WHERE i % 100000000000000 < 3000000")) {
-            session.limitTime(Duration.ofSeconds(1));
+            cancelAfter(Duration.ofSeconds(1));
 
             assertFails("57014", () -> drain(cursor));
         }
+    }
+
+    private void cancelAfter(Duration delay) {
+        CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(session::cancel);
     }
 
     @Test

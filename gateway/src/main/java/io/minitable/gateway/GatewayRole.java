@@ -47,7 +47,7 @@ public final class GatewayRole implements Role {
                 new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill")),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
-                        settings.bytes("gateway.spool_bytes", 16L << 30),
+                        settings.bytes("gateway.write_spool_disk", 16L << 30),
                         environment.meters()),
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, environment.meters()),
                 new KeyLocks(),
@@ -60,10 +60,6 @@ public final class GatewayRole implements Role {
 
     public static GatewayRole start(Environment environment, Cluster cluster, Path dataDir) {
         return new GatewayRole(environment, cluster, dataDir);
-    }
-
-    public int sqlPort() {
-        return server.port();
     }
 
     @Override

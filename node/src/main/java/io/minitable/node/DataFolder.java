@@ -2,6 +2,7 @@ package io.minitable.node;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.minitable.core.DurableFiles;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeRef;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Set;
@@ -20,7 +20,7 @@ final class DataFolder implements AutoCloseable {
     static final int FORMAT = 1;
 
     private static final String IDENTITY_FILE = "node.json";
-    private static final String DRAFT_FILE = "node.json.draft";
+    private static final String DRAFT_FILE = IDENTITY_FILE + DurableFiles.DRAFT_SUFFIX;
     private static final String LOCK_FILE = "lock";
     private static final Set<String> HARMLESS_FILES = Set.of(LOCK_FILE, DRAFT_FILE, "lost+found");
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -70,17 +70,8 @@ final class DataFolder implements AutoCloseable {
     }
 
     private static void writeIdentity(Path path, Identity identity) throws IOException {
-        Path draft = Files.write(path.resolve(DRAFT_FILE), JSON.writeValueAsBytes(identity));
-        sync(draft);
-        Files.move(draft, path.resolve(IDENTITY_FILE), StandardCopyOption.ATOMIC_MOVE);
-        sync(path);
-        sync(path.toAbsolutePath().resolve(".."));
-    }
-
-    private static void sync(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            channel.force(true);
-        }
+        DurableFiles.replace(path.resolve(IDENTITY_FILE), JSON.writeValueAsBytes(identity));
+        DurableFiles.syncEntryOf(path);
     }
 
     private static NodeRef readIdentity(Path path, String name, String address) throws IOException {
@@ -120,7 +111,7 @@ final class DataFolder implements AutoCloseable {
     /** The role's own folder inside this one. */
     Path of(RoleName role) throws IOException {
         Path folder = Files.createDirectories(path.resolve(role.toString()));
-        sync(path);
+        DurableFiles.syncEntryOf(folder);
         return folder;
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.rpc;
 
+import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
@@ -8,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -31,6 +33,11 @@ public final class Catalog {
 
         public String name() {
             return descriptor.getName();
+        }
+
+        /** The rates of its samples, ready or not, smallest first. */
+        public List<Rate> sampleRates() {
+            return descriptor.getSampleRatesList().stream().map(Rate::parse).toList();
         }
     }
 

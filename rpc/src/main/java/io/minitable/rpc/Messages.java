@@ -14,8 +14,11 @@ import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.Failure;
 import io.minitable.protocol.HashSpan;
 import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.TabletRoute;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Converts the core values to messages and back. */
 public final class Messages {
@@ -38,6 +41,13 @@ public final class Messages {
 
     public static HashBand band(HashSpan span) {
         return new HashBand(span.getFirst(), span.getLast());
+    }
+
+    /** The replica that the route names as its leader, if it names one. */
+    public static Optional<NodeRef> leader(TabletRoute route) {
+        return route.getReplicasList().stream()
+                .filter(node -> node.getId() == route.getLeaderId())
+                .findFirst();
     }
 
     public static SchemaDescriptor of(TableSchema schema) {

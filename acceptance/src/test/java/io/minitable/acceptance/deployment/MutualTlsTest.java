@@ -35,7 +35,7 @@ class MutualTlsTest {
 
     @Test
     void onlyHoldersOfTheClustersCertificateOrAPasswordGetIn() throws Exception {
-        Path ours = certificates("ours");
+        Path ours = certificates("certs");
         Path stranger = certificates("stranger");
         // The stranger trusts our nodes, so it is they who have to refuse.
         Files.copy(ours.resolve("ca.crt"), stranger.resolve("ca.crt"), StandardCopyOption.REPLACE_EXISTING);
@@ -67,16 +67,7 @@ class MutualTlsTest {
 
     private Program startNode(int firstPort) throws Exception {
         port = firstPort;
-        return Program.minitable(
-                folder,
-                "node",
-                "--roles=controller,gateway",
-                "--join=127.0.0.1:" + port,
-                "--port=" + port,
-                "--sql-port=" + (port + 2),
-                "--data-dir=data",
-                "--certs=ours",
-                "--set=gateway.admin_password_file=password");
+        return Program.secureGateway(folder, port);
     }
 
     private void openTable(Path certificates, Duration timeout) {

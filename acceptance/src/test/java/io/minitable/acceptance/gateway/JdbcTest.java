@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.UUID;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class JdbcTest {
     private static final String TABLE = "j_pages";
 
+    @AutoClose
     private Sql sql;
 
     @BeforeAll
@@ -36,11 +37,6 @@ class JdbcTest {
     @BeforeEach
     void connect() throws SQLException {
         sql = Sql.connect(0);
-    }
-
-    @AfterEach
-    void disconnect() throws SQLException {
-        sql.close();
     }
 
     /** On the sixth run the driver names the statement and switches to binary values. */

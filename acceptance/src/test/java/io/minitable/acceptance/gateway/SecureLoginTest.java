@@ -7,7 +7,6 @@ import io.minitable.acceptance.PortBlock;
 import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.CertificateAuthority;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -30,7 +29,7 @@ class SecureLoginTest {
         Files.writeString(folder.resolve("password"), PASSWORD + "\n");
         try (PortBlock ports = PortBlock.reserve()) {
             sqlPort = ports.first() + 2;
-            try (Program node = startNode(ports.first())) {
+            try (Program node = Program.secureGateway(folder, ports.first())) {
                 await().atMost(TestCluster.PATIENCE)
                         .ignoreExceptions()
                         .untilAsserted(() ->
@@ -52,19 +51,6 @@ class SecureLoginTest {
         }
         Sql.fails("28P01", () -> logIn("minitable", PASSWORD, "verify-full"));
         logIn("minitable", "battery staple", "verify-full").close();
-    }
-
-    private Program startNode(int port) throws IOException {
-        return Program.minitable(
-                folder,
-                "node",
-                "--roles=controller,gateway",
-                "--join=127.0.0.1:" + port,
-                "--port=" + port,
-                "--sql-port=" + sqlPort,
-                "--data-dir=" + folder.resolve("data"),
-                "--certs=" + folder.resolve("certs"),
-                "--set=gateway.admin_password_file=" + folder.resolve("password"));
     }
 
     private Sql logIn(String user, String password, String sslMode) throws SQLException {

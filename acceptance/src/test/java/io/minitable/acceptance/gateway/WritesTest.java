@@ -21,23 +21,19 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
 class WritesTest {
+    @AutoClose
     private Sql sql;
 
     @BeforeEach
     void connect() throws SQLException {
         sql = Sql.connect(0);
-    }
-
-    @AfterEach
-    void disconnect() throws SQLException {
-        sql.close();
     }
 
     @Test

@@ -1,11 +1,12 @@
 package io.minitable.control.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.minitable.core.DurableFiles;
 import io.minitable.core.SqlState;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,11 +16,9 @@ final class ClusterIdFile implements ClusterIdStore {
     private static final String CONTENT = "format=1\ncluster=%s\n";
     private static final Pattern EXPECTED = Pattern.compile(CONTENT.formatted("([0-9a-f]{16})"));
 
-    private final Path folder;
     private final Path file;
 
     ClusterIdFile(Path folder) {
-        this.folder = folder;
         this.file = folder.resolve("cluster-id");
     }
 
@@ -37,16 +36,7 @@ final class ClusterIdFile implements ClusterIdStore {
 
     @Override
     public void write(long clusterId) throws IOException {
-        Path draft = Files.createDirectories(folder).resolve("cluster-id.new");
-        Files.writeString(draft, CONTENT.formatted(HexFormat.of().toHexDigits(clusterId)));
-        sync(draft);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        sync(folder);
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
+        DurableFiles.replace(
+                file, CONTENT.formatted(HexFormat.of().toHexDigits(clusterId)).getBytes(UTF_8));
     }
 }

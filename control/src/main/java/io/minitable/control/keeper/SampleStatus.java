@@ -105,8 +105,7 @@ final class SampleStatus {
                     .build();
         }
         boolean missing = slowest.get().getMissingCount() > 0;
-        holdback.setKeys(missing ? slowest.get().getMissing(0) : slowest.get().getSlowest())
-                .setSampleNode(best.get().getName());
+        holdback.setKeys(missing ? slowest.get().getMissing(0) : slowest.get().getSlowest());
         KeyRange keys = Messages.range(holdback.getKeys());
         Optional<String> leader = leaderAt(keys);
         leader.ifPresent(holdback::setTabletNode);
@@ -129,8 +128,7 @@ final class SampleStatus {
     private Optional<String> leaderAt(KeyRange keys) {
         return tablets.stream()
                 .filter(tablet -> Messages.range(tablet.getKeys()).contains(keys.start()))
-                .flatMap(tablet ->
-                        tablet.getReplicasList().stream().filter(node -> node.getId() == tablet.getLeaderId()))
+                .flatMap(tablet -> Messages.leader(tablet).stream())
                 .map(NodeRef::getName)
                 .findFirst();
     }

@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.statement.Rows.row;
 
 import com.google.protobuf.ByteString;
+import io.minitable.control.SampleProgress;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.gateway.login.Users;
@@ -15,6 +16,7 @@ import io.minitable.protocol.TableSampleStatus;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Catalog;
+import io.minitable.rpc.Messages;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
@@ -102,15 +104,14 @@ final class ClusterTables {
         List<@Nullable Object[]> rows = new ArrayList<>();
         for (Catalog.Table table : view.catalog().tables()) {
             TableSampleStatus status = statuses.getOrDefault(table.id(), TableSampleStatus.getDefaultInstance());
-            rows.addAll(
-                    Rows.map(table.descriptor().getSampleRatesList(), rate -> sample(table, Rate.parse(rate), status)));
+            rows.addAll(Rows.map(table.sampleRates(), rate -> sample(table, rate, status)));
         }
         return rows;
     }
 
     private static @Nullable Object[] sample(Catalog.Table table, Rate rate, TableSampleStatus status) {
-        if (status.getWatermark().hasReady()
-                && Long.compareUnsigned(status.getWatermark().getReady().getLast(), rate.lastHash()) >= 0) {
+        SampleProgress progress = SampleProgress.of(table, rate, status);
+        if (progress.ready()) {
             return row(
                     table.name(),
                     rate.toString(),
@@ -119,21 +120,12 @@ final class ClusterTables {
                     status.getWatermark().getWatermark(),
                     status.getHoldback().getExplanation());
         }
-        double progress = table.descriptor().getBandsList().stream()
-                .filter(band -> Long.compareUnsigned(band.getHashes().getFirst(), rate.lastHash()) <= 0)
-                .mapToDouble(band -> band.getReady() ? 1 : status.getProgressOrDefault(band.getId(), 0))
-                .min()
-                .orElse(0);
-        return row(table.name(), rate.toString(), "backfilling", progress);
+        return row(table.name(), rate.toString(), "backfilling", progress.fraction());
     }
 
     private static @Nullable Object[] tablet(TabletListing tablet) {
         TabletRoute route = tablet.getRoute();
-        String leader = route.getReplicasList().stream()
-                .filter(node -> node.getId() == route.getLeaderId())
-                .map(NodeRef::getName)
-                .findFirst()
-                .orElse(null);
+        String leader = Messages.leader(route).map(NodeRef::getName).orElse(null);
         return row(
                 tablet.getTableName(),
                 route.getTabletId(),

@@ -42,11 +42,6 @@ public final class SessionNamespace implements Namespace {
     }
 
     @Override
-    public Optional<String> view(Name name) {
-        return Optional.empty();
-    }
-
-    @Override
     public List<Routine> routines(Name name) {
         if (Schema.MINITABLE.sqlName().equals(name.schema())) {
             return ClusterTables.routines(name.name(), view);

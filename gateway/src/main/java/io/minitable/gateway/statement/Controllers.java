@@ -73,8 +73,7 @@ public final class Controllers {
         while (true) {
             WatermarkReading reading = cancellation.await(watermarks.read(List.of(table.id()), TIMEOUT));
             boolean declared = reading.catalog().table(table.id()).stream()
-                    .flatMap(known -> known.descriptor().getSampleRatesList().stream())
-                    .anyMatch(rate.toString()::equals);
+                    .anyMatch(known -> known.sampleRates().contains(rate));
             if (!declared) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                         "the sample was dropped, or its table truncated, before it was ready");

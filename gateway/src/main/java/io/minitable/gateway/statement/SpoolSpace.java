@@ -20,7 +20,7 @@ public final class SpoolSpace {
     public SpoolSpace(Path folder, long capacityBytes, MeterRegistry meters) {
         this.folder = folder;
         this.capacityBytes = capacityBytes;
-        Gauge.builder("minitable.gateway.spool.bytes", usedBytes, AtomicLong::get)
+        Gauge.builder("minitable.gateway.write.spool.bytes", usedBytes, AtomicLong::get)
                 .description("Disk used by rows that wait to be written")
                 .register(meters);
     }
@@ -39,7 +39,7 @@ public final class SpoolSpace {
             release(bytes);
             throw SqlState.LIMIT_EXCEEDED.error(
                     "the rows that wait to be written exceed the gateway's spool of " + capacityBytes + " bytes",
-                    "Write fewer rows in one statement, or raise gateway.spool_bytes.");
+                    "Write fewer rows in one statement, or raise gateway.write_spool_disk.");
         }
     }
 

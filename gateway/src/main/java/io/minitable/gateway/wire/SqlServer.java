@@ -27,7 +27,6 @@ public final class SqlServer implements AutoCloseable {
 
     private final MessageMemory memory = new MessageMemory(LARGE_MESSAGE_BYTES);
     private final EventLoopGroup threads;
-    private final Channel listener;
 
     /** Binds the address. Without {@code tls}, requests for encryption are declined. */
     public SqlServer(InetSocketAddress address, @Nullable SslContext tls, Sessions sessions, MeterRegistry meters) {
@@ -38,7 +37,7 @@ public final class SqlServer implements AutoCloseable {
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
                 new DefaultThreadFactory("sql-io", true),
                 NioIoHandler.newFactory());
-        listener = new ServerBootstrap()
+        new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -54,12 +53,7 @@ public final class SqlServer implements AutoCloseable {
                     }
                 })
                 .bind(address)
-                .syncUninterruptibly()
-                .channel();
-    }
-
-    public int port() {
-        return ((InetSocketAddress) listener.localAddress()).getPort();
+                .syncUninterruptibly();
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One PostgreSQL server of the benchmark's own, on loopback. */
+/** One PostgreSQL server of a benchmark's or a test's own, on loopback. */
 public record PostgresServer(Path programs, Path dir, int port) {
     /** PostgreSQL refuses to run as root. */
     private static final boolean ROOT = "root".equals(System.getProperty("user.name"));
@@ -28,8 +28,8 @@ public record PostgresServer(Path programs, Path dir, int port) {
         }
     }
 
-    public void initialize() throws IOException {
-        run("initdb", "-D", dir.toString(), "-U", "postgres", "--auth=trust", "--locale=C", "--encoding=UTF8");
+    public void initialize(String locale) throws IOException {
+        run("initdb", "-D", dir.toString(), "-U", "postgres", "--auth=trust", "--locale=" + locale, "--encoding=UTF8");
     }
 
     public void copyAsStandby(PostgresServer primary) throws IOException {

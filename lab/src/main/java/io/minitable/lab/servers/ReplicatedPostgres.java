@@ -38,7 +38,7 @@ public final class ReplicatedPostgres implements AutoCloseable {
 
     public void start() throws IOException {
         PostgresServer.prepare(dir);
-        primary.initialize();
+        primary.initialize("C");
         primary.start(Stream.concat(
                         tuning.stream(),
                         Stream.of("synchronous_standby_names = 'ANY 1 (standby1, standby2)'", "wal_keep_size = 512MB"))

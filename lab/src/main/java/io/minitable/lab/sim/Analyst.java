@@ -65,8 +65,7 @@ final class Analyst {
     }
 
     static List<Rate> readyRates(Catalog.Table table, WatermarkReading reading) {
-        return table.descriptor().getSampleRatesList().stream()
-                .map(Rate::parse)
+        return table.sampleRates().stream()
                 .filter(rate -> reading.isReady(table.id(), rate))
                 .toList();
     }

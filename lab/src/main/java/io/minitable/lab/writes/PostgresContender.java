@@ -31,7 +31,7 @@ final class PostgresContender implements Contender {
     @Override
     public void start(Crawl crawl) throws IOException, SQLException {
         replicated.start();
-        subscriber.initialize();
+        subscriber.initialize("C");
         subscriber.start(List.of("shared_buffers = 512MB", "wal_retrieve_retry_interval = 50ms"));
         try (Connection source = primary.connect();
                 Connection sample = subscriber.connect()) {

@@ -1,9 +1,9 @@
 package io.minitable.node.console;
 
 import io.minitable.control.ControlClient;
+import io.minitable.control.SampleProgress;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
-import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TableSampleStatus;
@@ -76,23 +76,13 @@ final class Overview {
 
     private TableRow row(Catalog.Table table) {
         TableSampleStatus status = trends.latest(table.id()).orElse(TableSampleStatus.getDefaultInstance());
-        List<Rate> rates = table.descriptor().getSampleRatesList().stream()
-                .map(Rate::parse)
-                .toList();
+        List<Rate> rates = table.sampleRates();
         List<SampleRow> samples = rates.stream()
                 .map(rate -> {
-                    List<BandDescriptor> bands = table.descriptor().getBandsList().stream()
-                            .filter(band -> Messages.band(band.getHashes()).overlaps(rate.hashes()))
-                            .toList();
-                    return new SampleRow(
-                            rate.toString(),
-                            bands.stream().allMatch(BandDescriptor::getReady),
-                            bands.stream()
-                                    .mapToDouble(band -> status.getProgressOrDefault(band.getId(), 0))
-                                    .min()
-                                    .orElse(0),
-                            rate.percent().doubleValue()
-                                    / rates.getLast().percent().doubleValue());
+                    SampleProgress progress = SampleProgress.of(table, rate, status);
+                    double share = rate.percent().doubleValue()
+                            / rates.getLast().percent().doubleValue();
+                    return new SampleRow(rate.toString(), progress.ready(), progress.fraction(), share);
                 })
                 .toList();
         return new TableRow(
@@ -122,11 +112,7 @@ final class Overview {
                 listing.getTableName(),
                 route.getTabletId(),
                 Key.from(route.getKeys().getStart()).toString(),
-                route.getReplicasList().stream()
-                        .filter(node -> node.getId() == route.getLeaderId())
-                        .map(NodeRef::getName)
-                        .findFirst()
-                        .orElse(""),
+                Messages.leader(route).map(NodeRef::getName).orElse(""),
                 route.getReplicasList().stream().map(NodeRef::getName).toList(),
                 listing.getBytes(),
                 Math.round(listing.getWritesPerSecond()),

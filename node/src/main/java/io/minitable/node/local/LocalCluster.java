@@ -2,12 +2,12 @@ package io.minitable.node.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.core.DurableFiles;
 import io.minitable.core.SqlState;
 import io.minitable.node.RoleName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +34,7 @@ public final class LocalCluster {
     /** Records the layout in the folder, in place of any that it had. Nothing is started. */
     public static LocalCluster define(Path dir, Layout layout) throws IOException {
         Files.createDirectories(dir);
-        Path draft = Files.write(dir.resolve(LAYOUT_FILE + ".draft"), JSON.writeValueAsBytes(layout));
-        Files.move(draft, dir.resolve(LAYOUT_FILE), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replace(dir.resolve(LAYOUT_FILE), JSON.writeValueAsBytes(layout));
         return new LocalCluster(dir, layout);
     }
 

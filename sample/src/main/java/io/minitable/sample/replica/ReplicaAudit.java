@@ -139,10 +139,8 @@ final class ReplicaAudit {
     }
 
     private static String leader(TabletRoute route) {
-        return route.getReplicasList().stream()
-                .filter(node -> node.getId() == route.getLeaderId())
+        return Messages.leader(route)
                 .map(NodeRef::getAddress)
-                .findFirst()
                 .orElseThrow(() -> SqlState.UNAVAILABLE.error("tablet " + route.getTabletId() + " has no leader"));
     }
 

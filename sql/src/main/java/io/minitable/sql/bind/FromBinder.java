@@ -5,7 +5,6 @@ import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.FromItem;
@@ -102,9 +101,7 @@ final class FromBinder {
             context.budget().spend(table.columns().size());
             return Output.of(context.scan(table, item.samplePercent() == null ? null : percent(item.samplePercent())));
         }
-        return derived(
-                Parser.parseQuery(context.namespace().view(name).orElseThrow(() -> Failures.noTable(name))),
-                Scope.EMPTY);
+        throw Failures.noTable(name);
     }
 
     private BigDecimal percent(Expression argument) {

@@ -11,9 +11,6 @@ import java.util.Optional;
 public interface Namespace {
     Optional<Table> table(Name name);
 
-    /** The query of a view; asked only if there is no such table. */
-    Optional<String> view(Name name);
-
     /** The overloads of a function that is not built in; asked only if no built-in one has the name. */
     List<Routine> routines(Name name);
 

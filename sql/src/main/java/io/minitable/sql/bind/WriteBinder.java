@@ -45,11 +45,9 @@ final class WriteBinder {
     WriteBinder(BindContext context, Statement.Write write) {
         this.context = context;
         this.write = write;
-        Optional<Table> found = context.namespace().table(write.table());
-        if (found.isEmpty() && context.namespace().view(write.table()).isEmpty()) {
-            throw Failures.noTable(write.table());
-        }
-        this.table = found.filter(Table.Stored.class::isInstance)
+        this.table = Optional.of(
+                        context.namespace().table(write.table()).orElseThrow(() -> Failures.noTable(write.table())))
+                .filter(Table.Stored.class::isInstance)
                 .map(Table.Stored.class::cast)
                 .orElseThrow(() -> SqlState.INSUFFICIENT_PRIVILEGE.error("\"" + write.table() + "\" is read-only"));
         this.columns = table.schema().columns();

@@ -176,9 +176,7 @@ final class WatermarkChoice {
                     .table(table.id())
                     .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error(
                             "relation \"" + table.name() + "\" was dropped or truncated while it was being read"));
-            List<Rate> declared = known.descriptor().getSampleRatesList().stream()
-                    .map(Rate::parse)
-                    .toList();
+            List<Rate> declared = known.sampleRates();
             if (declared.stream().noneMatch(each -> each.compareTo(rate) >= 0 && reading.isReady(table.id(), each))) {
                 String there = declared.stream()
                         .map(each -> each + (reading.isReady(table.id(), each) ? "" : " (backfilling)"))

@@ -67,11 +67,6 @@ final class OneTable implements Namespace {
     }
 
     @Override
-    public Optional<String> view(Name name) {
-        return Optional.empty();
-    }
-
-    @Override
     public List<Routine> routines(Name name) {
         return List.of();
     }

@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,16 +22,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EstimatesTest {
+    @AutoClose
     private static LocalTables tables;
 
     @BeforeAll
     static void load(@TempDir Path directory) {
         tables = Crawl.load(directory);
-    }
-
-    @AfterAll
-    static void close() {
-        tables.close();
     }
 
     /** Each query, and then what it must equal on the rows of the 10% sample, whose place {@code #} marks. */

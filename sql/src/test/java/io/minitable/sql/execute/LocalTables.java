@@ -218,11 +218,6 @@ final class LocalTables implements Namespace, AutoCloseable {
     }
 
     @Override
-    public Optional<String> view(Name name) {
-        return Optional.empty();
-    }
-
-    @Override
     public List<Routine> routines(Name name) {
         return List.of();
     }

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,16 +22,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitQueriesTest {
+    @AutoClose
     private static LocalTables tables;
 
     @BeforeAll
     static void load(@TempDir Path directory) {
         tables = Crawl.load(directory);
-    }
-
-    @AfterAll
-    static void close() {
-        tables.close();
     }
 
     /** {@code #} marks where TABLESAMPLE goes. */

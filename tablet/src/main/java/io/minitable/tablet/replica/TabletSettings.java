@@ -5,7 +5,7 @@ import io.minitable.tablet.storage.StoreOptions;
 import java.time.Duration;
 
 /**
- * A tablet server's bounds and intervals. Each is described in {@code docs/storage.md}.
+ * A tablet server's bounds and intervals. Each is described in {@code docs/settings.md}.
  */
 public record TabletSettings(
         Duration tick,

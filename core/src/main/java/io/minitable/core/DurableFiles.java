@@ -1,0 +1,34 @@
+package io.minitable.core;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Small files that a crash leaves whole or as they were. */
+public final class DurableFiles {
+    /** Ends the name of what a crash may leave beside the file. */
+    public static final String DRAFT_SUFFIX = ".draft";
+
+    private DurableFiles() {}
+
+    /** Returns once the content would survive a loss of power. */
+    public static void replace(Path file, byte[] content) throws IOException {
+        Path draft = Files.write(file.resolveSibling(file.getFileName() + DRAFT_SUFFIX), content);
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        syncEntryOf(file);
+    }
+
+    /** Makes the name of a new file or folder survive a loss of power. */
+    public static void syncEntryOf(Path path) throws IOException {
+        sync(path.toRealPath().resolveSibling("."));
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}
