@@ -80,11 +80,12 @@ public final class TabletRole implements Role {
                 .serve();
         new ReadService(environment, replicas).serve();
         new AdminService(environment, replicas, host, bootId).serve();
-        new Reporter(environment, cluster, replicas, host, loads, this::vitals).start();
+        Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
+        new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
         keeper.watch(() -> replicas.rebuildAll(host));
         loads.start();
-        Forwarder.start(environment, cluster, tablets());
+
         ticker.afterTick(this::checkHealth);
         ticker.start();
     }
@@ -98,10 +99,11 @@ public final class TabletRole implements Role {
         return keeper.isDiskFull() || host.isDiskFull();
     }
 
-    private TabletServerReport.Builder vitals() {
+    private TabletServerReport.Builder vitals(Forwarder forwarder) {
         Ticker.Delays delays = ticker.takeDelays();
         return TabletServerReport.newBuilder()
                 .setBootId(bootId)
+                .addAllUnreachableSampleServerIds(forwarder.unreachableServerIds())
                 .setFreeDiskBytes(keeper.freeBytes())
                 .setDiskFull(isDiskFull())
                 .setCommitLatencyMicros(delays.meanCommitMicros())

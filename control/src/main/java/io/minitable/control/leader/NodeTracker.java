@@ -31,6 +31,9 @@ final class NodeTracker {
     private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private static final long JUST_HEARD_NANOS = Duration.ofMillis(1_500).toNanos();
+    private static final long CUT_OFF_LATENCY_MICROS = 10_000_000;
+
     private final Term term;
     private final Map<Long, Long> lastHeardNanos = new HashMap<>();
     private final Map<Long, TabletServerReport> vitals = new LinkedHashMap<>();
@@ -88,12 +91,19 @@ final class NodeTracker {
         List<SlowServers.Latency> latencies = new ArrayList<>();
         vitals.forEach((id, report) -> {
             if (isUp(id)) {
-                latencies.add(new SlowServers.Latency(
-                        id, Math.max(report.getCommitLatencyMicros(), report.getLoopDelayMicros())));
+                latencies.add(new SlowServers.Latency(id, latencyMicros(report)));
             }
         });
         slowServers.observe(latencies, term.nowNanos());
         term.state().nodes().all().forEach(this::logChange);
+    }
+
+    /** Failing to reach a sample server counts only if that one is plainly well, so that another leader would reach it. */
+    private long latencyMicros(TabletServerReport report) {
+        boolean cutOff = report.getUnreachableSampleServerIdsList().stream()
+                .map(lastHeardNanos::get)
+                .anyMatch(heardNanos -> heardNanos != null && term.nowNanos() - heardNanos < JUST_HEARD_NANOS);
+        return cutOff ? CUT_OFF_LATENCY_MICROS : Math.max(report.getCommitLatencyMicros(), report.getLoopDelayMicros());
     }
 
     /** If this process itself stood still, the others' silence meanwhile says nothing about them. */

@@ -74,6 +74,7 @@ final class PlacementDriver {
         private final Picture picture = new Picture();
         private final boolean informed = nodes.hasHeardEveryone();
         private int splits;
+        private boolean repairs;
 
         void visit(TableTablets table, TabletEntry entry) {
             if (informed && !table.isRetired()) {
@@ -98,7 +99,15 @@ final class PlacementDriver {
         }
 
         CompletableFuture<Void> finish() {
-            return planner.call(() -> plan(picture.layout())).thenAccept(plan -> carryOut(plan, picture.placed));
+            return planner.call(() -> plan(picture.layout())).thenAccept(plan -> {
+                repairs = plan.moves().stream().anyMatch(move -> move.reason() == Move.Reason.REPAIR);
+                carryOut(plan, picture.placed);
+            });
+        }
+
+        /** Whether it set off a repair, after which more are likely to be waiting for their turn. */
+        boolean repaired() {
+            return repairs;
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.Map;
 final class Rounds {
     private static final Duration SHORTEST_PAUSE = Duration.ofMillis(500);
 
-    /** Rounds get rarer as the cluster grows, so that they take a fixed share of the loop. */
+    /** Rounds get rarer as the cluster grows, so that they take a fixed share of the loop. Repairs do not wait. */
     private static final Duration PAUSE_PER_TABLET = Duration.ofNanos(100_000);
 
     private final Term term;
@@ -45,8 +45,15 @@ final class Rounds {
 
     /** They go on until the survey is closed. */
     void scheduleNext() {
-        Duration pause = SHORTEST_PAUSE.plus(
+        scheduleNext(usualPause());
+    }
+
+    private Duration usualPause() {
+        return SHORTEST_PAUSE.plus(
                 PAUSE_PER_TABLET.multipliedBy(term.directory().tablets().size()));
+    }
+
+    private void scheduleNext(Duration pause) {
         term.environment().loop().schedule(pause, this::run);
     }
 
@@ -69,7 +76,7 @@ final class Rounds {
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         tablets.prune();
-                        scheduleNext();
+                        scheduleNext(pass.repaired() ? SHORTEST_PAUSE : usualPause());
                     } else if (!(MinitableException.from(failure) instanceof NotLeaderException)) {
                         throw term.environment().halt("a round of the controllers failed", failure);
                     }

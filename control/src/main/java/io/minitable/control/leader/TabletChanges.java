@@ -5,6 +5,8 @@ import io.micrometer.core.instrument.Counter;
 import io.minitable.control.placement.Move;
 import io.minitable.control.placement.Server.Liveness;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.InspectReplicaRequest;
+import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SetReplicasRequest;
 import io.minitable.protocol.SplitTabletRequest;
@@ -141,16 +143,26 @@ final class TabletChanges {
                 .thenAccept(parent -> parent.ifPresent(tablets::learn));
     }
 
+    /** Asks the successor first. One that has just died still counts as up, and seems short of leaders. */
     void handOver(TabletDescriptor tablet, NodeRef leader, NodeRef successor) {
-        tablets.status(tablet.getTabletId()).busyUntil.set(term.nowNanos(), SETTLING_TIME);
-        count("handover");
-        commands.send(
-                leader,
-                TabletAdminMethods.TRANSFER_LEADER,
-                TransferLeaderRequest.newBuilder()
-                        .setTabletId(tablet.getTabletId())
-                        .setTo(successor)
-                        .build());
+        long tabletId = tablet.getTabletId();
+        tablets.status(tabletId).busyUntil.set(term.nowNanos(), SETTLING_TIME);
+        commands.ask(
+                        successor,
+                        TabletAdminMethods.INSPECT,
+                        InspectReplicaRequest.newBuilder().setTabletId(tabletId).build())
+                .thenAccept(answer -> {
+                    if (answer.filter(InspectReplicaResponse::getHasData).isPresent()) {
+                        count("handover");
+                        commands.send(
+                                leader,
+                                TabletAdminMethods.TRANSFER_LEADER,
+                                TransferLeaderRequest.newBuilder()
+                                        .setTabletId(tabletId)
+                                        .setTo(successor)
+                                        .build());
+                    }
+                });
     }
 
     private void count(String kind) {

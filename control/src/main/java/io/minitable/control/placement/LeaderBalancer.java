@@ -51,7 +51,9 @@ public final class LeaderBalancer {
             return true;
         }
         double gain = load(tablet.leader()) - layout.weight(tablet) - load(successor);
+        // A successor that is light only if its own handover succeeds can wait for the next pass.
         return gain > TOLERANCE_SHARE * layout.tolerance()
+                && !handedOver.containsKey(successor)
                 && handedOver.getOrDefault(tablet.leader(), 0) < BALANCING_HANDOVERS_PER_SERVER;
     }
 

@@ -11,30 +11,32 @@ import org.junit.jupiter.api.Test;
 
 class SlowServersTest {
     private final SlowServers slow = new SlowServers();
+    private long nowNanos;
 
     @Test
-    void oneStallDoesNotMarkAServer() {
-        observe(0, 900, 2, 2);
-        observe(2, 2, 2, 2);
-        observe(4, 900, 2, 2);
+    void rareStallsDoNotMarkAServer() {
+        for (int stall = 0; stall < 10; stall++) {
+            observe(1, 900, 2, 2);
+            observe(4, 2, 2, 2);
+        }
 
         assertThat(marked()).isEmpty();
     }
 
     @Test
-    void aServerThatStaysSlowIsMarkedUntilItsProbationEnds() {
-        observe(0, 90, 2, 2);
-        observe(4, 90, 2, 2);
-        observe(30, 2, 2, 2);
-        assertThat(marked()).containsExactly(0L);
+    void aServerThatStaysSlowIsMarkedUntilItsProbationEndsAndForTwiceAsLongTheNextTime() {
+        for (int probationSeconds : List.of(60, 120)) {
+            observe(4, 90, 2, 2);
+            observe(probationSeconds - 1, 2, 2, 2);
+            assertThat(marked()).containsExactly(0L);
 
-        observe(70, 2, 2, 2);
-        assertThat(marked()).isEmpty();
+            observe(2, 2, 2, 2);
+            assertThat(marked()).isEmpty();
+        }
     }
 
     @Test
     void anOverloadedClusterHasNoSlowServers() {
-        observe(0, 300, 200, 250);
         observe(9, 300, 200, 250);
 
         assertThat(marked()).isEmpty();
@@ -42,18 +44,28 @@ class SlowServersTest {
 
     @Test
     void onlyTheSlowestFifthIsMarked() {
-        observe(0, 90, 500, 2, 2, 2);
-        observe(4, 90, 500, 2, 2, 2);
+        observe(4, 90, 200, 2, 2, 2);
 
         assertThat(marked()).containsExactly(1L);
     }
 
-    private void observe(int atSeconds, int... millis) {
-        slow.observe(
-                IntStream.range(0, millis.length)
-                        .mapToObj(id -> new Latency(id, millis[id] * 1_000L))
-                        .toList(),
-                Duration.ofSeconds(atSeconds).toNanos());
+    @Test
+    void aMuchSlowerServerTakesTheMarkOfAMildlySlowOne() {
+        observe(4, 30, 2, 2, 2, 2);
+        observe(4, 30, 900, 2, 2, 2);
+
+        assertThat(marked()).containsExactly(1L);
+    }
+
+    private void observe(int forSeconds, int... millis) {
+        for (int half = 0; half < 2 * forSeconds; half++) {
+            nowNanos += Duration.ofMillis(500).toNanos();
+            slow.observe(
+                    IntStream.range(0, millis.length)
+                            .mapToObj(id -> new Latency(id, millis[id] * 1_000L))
+                            .toList(),
+                    nowNanos);
+        }
     }
 
     private List<Long> marked() {

@@ -7,6 +7,7 @@ import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.ControllerChannel;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.LagMeter;
+import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the keeper as soon as a lowest frontier has moved, and learns the watermarks from its answers. */
 final class FrontierReporter {
@@ -24,6 +26,9 @@ final class FrontierReporter {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** A move is reported at once if it is at least the frontier's age divided by this. */
     private static final int LEAST_GAIN_DIVISOR = 4;
+
+    /** How long a shard that has moved waits for the others, which the watermark needs too, so that they share a report. */
+    private static final Duration GRACE = Duration.ofMillis(5);
 
     private static final int MAX_MISSING_RANGES = 1_000;
 
@@ -37,6 +42,7 @@ final class FrontierReporter {
     private Map<Long, Long> watermarks = Map.of();
     private boolean scheduled;
     private boolean inFlight;
+    private Loop.@Nullable Timer grace;
     private boolean reportedSinceHeartbeat;
 
     FrontierReporter(
@@ -75,22 +81,31 @@ final class FrontierReporter {
             scheduled = true;
             environment.loop().execute(() -> {
                 scheduled = false;
-                if (!inFlight && hasMoved(windows())) {
-                    report();
+                if (!inFlight) {
+                    reportNowOrSoon(windows());
                 }
             });
         }
     }
 
-    private boolean hasMoved(List<Coverage.Window> windows) {
-        boolean moved = windows.size() != reported.size();
-        for (int i = 0; i < windows.size() && !moved; i++) {
-            Coverage.Window now = windows.get(i);
-            Coverage.Window before = reported.get(i);
-            moved = now.missing().isEmpty() != before.missing().isEmpty()
-                    || (now.missing().isEmpty() && isWorthTelling(before.frontier(), now.frontier()));
+    private void reportNowOrSoon(List<Coverage.Window> windows) {
+        boolean anyMoved = false;
+        boolean anyStood = false;
+        for (int i = 0; i < Math.min(windows.size(), reported.size()); i++) {
+            boolean moved = hasMoved(reported.get(i), windows.get(i));
+            anyMoved |= moved;
+            anyStood |= !moved && windows.get(i).missing().isEmpty();
         }
-        return moved;
+        if (windows.size() != reported.size() || (anyMoved && !anyStood)) {
+            report();
+        } else if (anyMoved && grace == null) {
+            grace = environment.loop().schedule(GRACE, this::report);
+        }
+    }
+
+    private boolean hasMoved(Coverage.Window before, Coverage.Window now) {
+        return now.missing().isEmpty() != before.missing().isEmpty()
+                || (now.missing().isEmpty() && isWorthTelling(before.frontier(), now.frontier()));
     }
 
     /**
@@ -114,6 +129,10 @@ final class FrontierReporter {
     }
 
     private void report() {
+        if (grace != null) {
+            grace.cancel();
+            grace = null;
+        }
         inFlight = true;
         reportedSinceHeartbeat = true;
         List<Coverage.Window> windows = windows();

@@ -14,8 +14,11 @@ import io.minitable.rpc.Throttle;
 import io.minitable.rpc.methods.ShardMethods;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.SortedMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Each tick, works out from the catalog which feeds this node has, and sets them moving. */
@@ -28,7 +31,7 @@ public final class Forwarder {
     private final Throttle catchUpThrottle;
     private final Backfill backfill;
     private final LagMeter lag;
-    private final SortedMap<Long, Link> links = new TreeMap<>();
+    private final NavigableMap<Long, Link> links = new TreeMap<>();
 
     private record Link(Peer peer, LiveStream live) {}
 
@@ -55,6 +58,22 @@ public final class Forwarder {
         environment.loop().execute(() -> tablets.afterTick(forwarder::tick));
         environment.rpc().serve(ShardMethods.SOURCE_ROWS, new SourceRows(forwarder.context)::read);
         return forwarder;
+    }
+
+    /** The replicas of each shard that this node should feed and of which none answers. They hold the watermark. */
+    public List<Long> unreachableServerIds() {
+        Map<Long, List<Long>> serverIdsByShard = new TreeMap<>();
+        links.forEach((serverId, link) -> link.peer.feeds().stream()
+                .map(feed -> feed.id().shardId())
+                .distinct()
+                .forEach(shardId -> serverIdsByShard
+                        .computeIfAbsent(shardId, _ -> new ArrayList<>())
+                        .add(serverId)));
+        return serverIdsByShard.values().stream()
+                .filter(serverIds -> serverIds.stream().map(links::get).allMatch(link -> link.live.isUnanswered()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
     private void tick() {

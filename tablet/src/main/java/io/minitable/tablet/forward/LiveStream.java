@@ -1,6 +1,8 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.core.MinitableException;
 import io.minitable.protocol.Gap;
+import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
@@ -19,6 +21,7 @@ final class LiveStream {
     private final Runnable afterAnswer;
     private boolean inFlight;
     private boolean due;
+    private boolean unanswered;
     private int firstFeed;
 
     LiveStream(ForwardContext context, Peer peer, Runnable afterAnswer) {
@@ -26,6 +29,11 @@ final class LiveStream {
         this.peer = peer;
         this.traffic = context.traffic("live");
         this.afterAnswer = afterAnswer;
+    }
+
+    /** Whether the last message got no answer. */
+    boolean isUnanswered() {
+        return unanswered;
     }
 
     /** Sends now, or as soon as the message in flight has been answered. */
@@ -45,6 +53,7 @@ final class LiveStream {
                 .call(peer.address(), ForwardMethods.DELIVER, draft.build(), TIMEOUT)
                 .whenComplete((reply, failure) -> context.environment().loop().execute(() -> {
                     inFlight = false;
+                    unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
                     if (failure == null) {
                         draft.answered(reply, this::answered);
                     } else {

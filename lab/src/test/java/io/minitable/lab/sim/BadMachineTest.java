@@ -1,0 +1,110 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.protocol.NodeRole;
+import io.minitable.simulation.World;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One machine that is bad but not dead must not set everybody's answer age, and leaders must not move for nothing. */
+class BadMachineTest {
+    private static final int SERVERS = 6;
+    private static final int TABLETS = 12;
+    private static final Duration NOTICED_WITHIN = Duration.ofSeconds(12);
+    private static final long USUAL_AGE_MICROS = 150_000;
+
+    private final World world = new World(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(world, Map.of(), SERVERS, 2);
+    private final Workload workload = new Workload(cluster);
+    private final SimulatedNode bad = cluster.node("t1");
+
+    @BeforeEach
+    void start() {
+        cluster.awaitHealthy();
+        workload.createTable("docs", TABLETS, 1, "50%");
+        workload.start(Duration.ofMillis(50));
+        world.runFor(Duration.ofSeconds(3));
+    }
+
+    @AfterEach
+    void healAndCheck() {
+        cluster.heal();
+        workload.finish();
+    }
+
+    @Test
+    void aSlowDiskHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
+        bad.process().setMaxWorkTime(Duration.ofMillis(400));
+
+        assertHarmEnds();
+    }
+
+    @Test
+    void soDoesAMachineThatStallsEveryOtherSecond() {
+        for (int stall = 0; stall < 10; stall++) {
+            long startNanos = Duration.ofSeconds(2L * stall).toNanos();
+            world.schedule(startNanos, bad.process()::pause);
+            world.schedule(startNanos + Duration.ofMillis(300).toNanos(), bad.process()::resume);
+        }
+
+        assertHarmEnds();
+    }
+
+    @Test
+    void soDoesOneThatCannotReachTheSampleServers() {
+        cluster.nodes(NodeRole.SAMPLE).forEach(sample -> world.network().cut(bad.name(), sample.name()));
+
+        assertHarmEnds();
+    }
+
+    @Test
+    void noLeaderMovesBecauseTheSampleServersAreDown() {
+        long before = handovers();
+        cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::pause);
+
+        world.runFor(NOTICED_WITHIN);
+
+        assertThat(handovers()).isEqualTo(before);
+    }
+
+    @Test
+    void aRestartedServerTakesBackItsShareOfLeadersAndNoMore() {
+        long before = handovers();
+        bad.crash();
+        world.runFor(Duration.ofSeconds(3));
+        bad.revive();
+
+        world.runFor(NOTICED_WITHIN);
+
+        assertThat(handovers() - before).isBetween(1L, 2L * TABLETS / SERVERS);
+    }
+
+    @Test
+    void aDoublingHandsEachTabletOverAtMostAboutOnce() {
+        long before = handovers();
+        IntStream.rangeClosed(SERVERS + 1, 2 * SERVERS).forEach(number -> cluster.add("t" + number, NodeRole.TABLET));
+
+        world.runFor(Duration.ofSeconds(25));
+
+        assertThat(handovers() - before).isBetween(1L, (long) TABLETS);
+    }
+
+    private long handovers() {
+        return Math.round(cluster.counts().getOrDefault("minitable.control.decisions handover", 0.0));
+    }
+
+    private void assertHarmEnds() {
+        long beganNanos = world.nowNanos();
+        world.runFor(NOTICED_WITHIN);
+        long noticedNanos = world.nowNanos();
+        world.runFor(Duration.ofSeconds(6));
+
+        assertThat(workload.history().worstAgeMicrosSince(beganNanos)).isGreaterThan(USUAL_AGE_MICROS);
+        assertThat(workload.history().worstAgeMicrosSince(noticedNanos)).isBetween(1L, USUAL_AGE_MICROS);
+    }
+}
