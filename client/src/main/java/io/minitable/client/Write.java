@@ -30,6 +30,11 @@ public record Write(Mutation.Kind kind, Key key, ByteString value, long ifCommit
         return new Write(Mutation.Kind.DELETE, key, ByteString.EMPTY, 0);
     }
 
+    /** Removes the row without telling whether there was one, which spares the server a read. */
+    public static Write erase(Key key) {
+        return new Write(Mutation.Kind.ERASE, key, ByteString.EMPTY, 0);
+    }
+
     /** This write, applied only if nobody has written the row since it was read with this commit timestamp. */
     public Write ifUnchangedSince(long commitTimestamp) {
         if (commitTimestamp <= 0) {

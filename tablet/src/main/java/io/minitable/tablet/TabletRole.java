@@ -25,7 +25,6 @@ import io.minitable.tablet.server.Reporter;
 import io.minitable.tablet.server.Ticker;
 import io.minitable.tablet.server.WriteService;
 import io.minitable.tablet.state.WriteResult;
-import io.minitable.tablet.storage.BufferedStore;
 import io.minitable.tablet.storage.RocksStore;
 import io.minitable.tablet.storage.Store;
 import java.nio.file.Path;
@@ -69,7 +68,7 @@ public final class TabletRole implements Role {
     /** Starts on any disk and store, such as their twins in memory, and without exact queries. */
     public static TabletRole start(Environment environment, Cluster cluster, Disk log, Store store) {
         TabletSettings settings = TabletSettings.read(environment.settings());
-        TabletRole role = new TabletRole(environment, cluster, log, new BufferedStore(store), settings);
+        TabletRole role = new TabletRole(environment, cluster, log, store, settings);
         role.serve(cluster, settings);
         return role;
     }

@@ -68,7 +68,7 @@ final class MinitableContender implements Contender {
         return switch (edit) {
             case Edit.Put put -> Write.put(key, table.schema().valueOf(put.row()));
             case Edit.Update update -> Write.update(key, table.schema().patchOf(Crawl.changes(update.page())));
-            case Edit.Delete _ -> Write.delete(key);
+            case Edit.Delete _ -> Write.erase(key);
         };
     }
 

@@ -78,11 +78,10 @@ public final class Proposer {
     private CompletableFuture<List<WriteResult>> propose(TabletCommand.Builder command) {
         command.setFormatVersion(Formats.VERSION).setProposedTimestamp(clock.lowerBoundMicros());
         ReplicaStatus status = replica.group().status();
-        readAhead.prepare(command, status.lastIndex() - status.appliedIndex() == entriesInFlight);
-        TabletCommand entry = command.build();
+        Runnable release = readAhead.prepare(command, status.lastIndex() - status.appliedIndex() == entriesInFlight);
         entriesInFlight++;
-        return replica.group().propose(entry.toByteString()).whenComplete((_, _) -> {
-            readAhead.finish(entry.getWritesList());
+        return replica.group().propose(command.build().toByteString()).whenComplete((_, _) -> {
+            release.run();
             entriesInFlight--;
             drainSoon();
         });

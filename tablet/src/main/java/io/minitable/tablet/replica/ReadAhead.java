@@ -2,18 +2,19 @@ package io.minitable.tablet.replica;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
+import io.minitable.core.Key;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.storage.StoreException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows that an entry's mutations depend on once, on the leader, and sends them along, so that three replicas
- * need not each read them. A point read costs twice as much as a write.
+ * need not each read them. A point read costs several times as much as a write.
  *
  * <p>A row that is read now is still the row when the entry is applied, unless an entry in between writes its key. So
  * this class counts the keys of the entries in flight, and leaves those to be read at apply.
@@ -23,7 +24,9 @@ final class ReadAhead {
     private static final int MAX_BYTES = 256 << 10;
 
     private final Tablet tablet;
-    private final Multiset<ByteString> keysInFlight = HashMultiset.create();
+
+    /** Keys that share a hash are only read later than they might be. */
+    private final Multiset<Long> hashesInFlight = HashMultiset.create();
 
     ReadAhead(Tablet tablet) {
         this.tablet = tablet;
@@ -33,13 +36,18 @@ final class ReadAhead {
      * Notes the keys of an entry that is about to be appended, and adds the rows that are safe to read.
      *
      * @param knowsAllInFlight whether every entry that is appended and not applied came through here
+     * @return what to call once the entry was applied, or is no longer this leader's concern
      */
-    void prepare(TabletCommand.Builder command, boolean knowsAllInFlight) {
+    Runnable prepare(TabletCommand.Builder command, boolean knowsAllInFlight) {
+        List<Long> hashes = new ArrayList<>();
         int budgetBytes = knowsAllInFlight ? MAX_BYTES : 0;
         for (WriteRequest write : command.getWritesList()) {
             for (Mutation mutation : write.getMutationsList()) {
-                boolean untouched = keysInFlight.add(mutation.getKey(), 1) == 0;
-                TabletCommand.KnownRow row = untouched && budgetBytes > 0 ? read(mutation) : null;
+                Key key = Key.from(mutation.getKey());
+                hashes.add(key.hash());
+                boolean untouched = hashesInFlight.add(hashes.getLast(), 1) == 0;
+                TabletCommand.KnownRow row =
+                        untouched && budgetBytes > 0 ? read(mutation, key, hashes.getLast()) : null;
                 if (row != null) {
                     budgetBytes -= row.getSerializedSize();
                     if (budgetBytes >= 0) {
@@ -48,21 +56,15 @@ final class ReadAhead {
                 }
             }
         }
+        return () -> hashes.forEach(hashesInFlight::remove);
     }
 
-    private TabletCommand.@Nullable KnownRow read(Mutation mutation) {
+    private TabletCommand.@Nullable KnownRow read(Mutation mutation, Key key, long hash) {
         try {
-            return tablet.rowFor(mutation);
+            return tablet.rowFor(mutation, key, hash);
         } catch (StoreException _) {
             // The same read fails again at apply, which deals with it.
             return null;
-        }
-    }
-
-    /** The entry was applied, or is no longer this leader's concern. */
-    void finish(List<WriteRequest> writes) {
-        for (WriteRequest write : writes) {
-            write.getMutationsList().forEach(mutation -> keysInFlight.remove(mutation.getKey()));
         }
     }
 }

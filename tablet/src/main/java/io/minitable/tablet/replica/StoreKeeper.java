@@ -5,6 +5,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
+import io.minitable.tablet.storage.BufferedStore;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreException;
@@ -20,6 +21,10 @@ import org.slf4j.LoggerFactory;
 public final class StoreKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(StoreKeeper.class);
     private static final Duration POLL = Duration.ofMillis(50);
+
+    /** How far the sizes of tablets and of the change log may lag behind the writes. */
+    private static final Duration LONGEST_RUN = Duration.ofSeconds(1);
+
     private static final Duration FLUSH_INTERVAL = Duration.ofMinutes(1);
     private static final Duration FLUSH_RETRY = Duration.ofMillis(500);
 
@@ -27,7 +32,7 @@ public final class StoreKeeper {
     private static final Duration RECLAIM_DELAY = Duration.ofSeconds(3);
 
     private final Environment environment;
-    private final Store store;
+    private final BufferedStore store;
     private final TabletSettings settings;
     private final Worker flusher;
     private final Worker janitor;
@@ -38,7 +43,11 @@ public final class StoreKeeper {
 
     public StoreKeeper(Environment environment, Store store, TabletSettings settings) {
         this.environment = environment;
-        this.store = store;
+        Worker inserter = environment.newWorker("tablet-insert", 1);
+        this.store = new BufferedStore(
+                store,
+                task -> inserter.run(task::run).whenComplete((_, failure) -> haltUnlessWatched("written to", failure)),
+                settings.store().runBytes());
         this.settings = settings;
         this.flusher = environment.newWorker("tablet-flush", 1);
         this.janitor = environment.newWorker("tablet-janitor", 1);
@@ -53,9 +62,17 @@ public final class StoreKeeper {
             }
         });
         scrubLater();
+        environment.loop().every(LONGEST_RUN, () -> {
+            if (canWrite()) {
+                store.passOnSoon();
+            }
+        });
         environment.loop().every(FLUSH_INTERVAL, this::flushIfIdle);
         Gauge.builder("minitable.tablet.store.free.bytes", this, StoreKeeper::freeBytes)
                 .description("Free space on the disk of the tablet store")
+                .register(environment.meters());
+        Gauge.builder("minitable.tablet.store.waiting.bytes", store::waitingBytes)
+                .description("Applied edits that wait to be sorted into the store")
                 .register(environment.meters());
         Gauge.builder("minitable.tablet.store.backlogged", this, keeper -> keeper.takesNewWork() ? 0 : 1)
                 .description("1 while new writes are held for flushes and compactions")
@@ -112,12 +129,18 @@ public final class StoreKeeper {
             return flushLater();
         }
         return flusher.run(store::flush).exceptionallyCompose(failure -> {
-            if (!(MinitableException.from(failure).getCause() instanceof StoreException known)
-                    || known.kind() == StoreException.Kind.OTHER) {
-                throw environment.halt("the tablet store cannot be flushed", failure);
-            }
+            haltUnlessWatched("flushed", failure);
             return flushLater();
         });
+    }
+
+    /** A full disk and a corrupt file are dealt with by {@link #poll}. */
+    private void haltUnlessWatched(String work, @Nullable Throwable failure) {
+        if (failure != null
+                && !(MinitableException.from(failure).getCause() instanceof StoreException known
+                        && known.kind() != StoreException.Kind.OTHER)) {
+            throw environment.halt("the tablet store cannot be " + work, failure);
+        }
     }
 
     /** A busy log asks for flushes by itself. On a quiet node they free memory and shorten the next start. */

@@ -16,6 +16,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.Mutations;
 import io.minitable.tablet.state.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -135,9 +136,7 @@ public final class WriteService {
     }
 
     private void requireRoom(WriteRequest request, long bytes) {
-        if (diskFull.getAsBoolean()
-                && request.getMutationsList().stream()
-                        .anyMatch(mutation -> mutation.getKind() != Mutation.Kind.DELETE)) {
+        if (diskFull.getAsBoolean() && !request.getMutationsList().stream().allMatch(Mutations::removes)) {
             throw counted(SqlState.DISK_FULL.error(
                     "the disk of tablet server " + environment.self().getName() + " is full",
                     "Nothing was written. Free some space, delete rows, drop a table or add a tablet server."));

@@ -107,11 +107,10 @@ final class EntryWrites {
         // A key has at most one change at a timestamp.
         long timestamp =
                 pending != null && pending.timestamp() == requestTimestamp ? requestTimestamp + 1 : requestTimestamp;
-        ByteString value = RowsBefore.isPatch(mutation) && before != null
+        ByteString value = Mutations.isPatch(mutation) && before != null
                 ? RowValue.merge(UnsafeByteOperations.unsafeWrap(before.value()), mutation.getValue())
                 : mutation.getValue();
-        StoredRow after =
-                mutation.getKind() == Mutation.Kind.DELETE ? null : new StoredRow(key, timestamp, value.toByteArray());
+        StoredRow after = Mutations.removes(mutation) ? null : new StoredRow(key, timestamp, value.toByteArray());
         return new Change(key, hash, timestamp, before, after);
     }
 
@@ -121,7 +120,7 @@ final class EntryWrites {
             return false;
         }
         return switch (mutation.getKind()) {
-            case PUT, UPSERT -> true;
+            case PUT, UPSERT, ERASE -> true;
             case INSERT -> before == null;
             case UPDATE, DELETE -> before != null;
             case UNRECOGNIZED -> throw new IllegalStateException("the log holds a mutation of an unknown kind");

@@ -34,21 +34,15 @@ final class RowsBefore {
         knownRows.forEach(row -> known.put(row.getKey(), row));
     }
 
-    static boolean isPatch(Mutation mutation) {
-        return mutation.getKind() == Mutation.Kind.UPDATE || mutation.getKind() == Mutation.Kind.UPSERT;
-    }
-
     boolean isCaptured(long hash) {
         return captureThreshold.isPresent() && Long.compareUnsigned(hash, captureThreshold.getAsLong()) <= 0;
     }
 
     private Need need(Mutation mutation, long hash) {
-        if (isPatch(mutation) || isCaptured(hash)) {
+        if (Mutations.isPatch(mutation) || isCaptured(hash)) {
             return Need.VALUE;
         }
-        return mutation.getKind() == Mutation.Kind.PUT && mutation.getIfCommitTimestamp() == 0
-                ? Need.NOTHING
-                : Need.TIMESTAMP;
+        return Mutations.isBlind(mutation) ? Need.NOTHING : Need.TIMESTAMP;
     }
 
     /** Null if there is no row or the mutation does not care. The value may be empty unless the mutation needs it. */
@@ -70,9 +64,7 @@ final class RowsBefore {
 
     /** What a leader should put in the entry for this mutation, if anything. */
     @Nullable
-    KnownRow read(Mutation mutation) {
-        Key key = Key.from(mutation.getKey());
-        long hash = key.hash();
+    KnownRow read(Mutation mutation, Key key, long hash) {
         Need need = need(mutation, hash);
         if (need == Need.NOTHING) {
             return null;

@@ -83,7 +83,8 @@ public final class Tablet {
         store.write(batch -> {
             for (Change change : writes.changes()) {
                 Rows.write(batch, tableId(), change);
-                if (stored.isCaptured(change.hash())) {
+                // Erasing a row that was not there changes no sample.
+                if (stored.isCaptured(change.hash()) && (change.before() != null || change.after() != null)) {
                     ChangeLog.write(batch, before, change);
                     tail.add(change);
                 }
@@ -236,8 +237,8 @@ public final class Tablet {
     }
 
     /** The stored row, as far as the mutation depends on it; null if it does not. */
-    public TabletCommand.@Nullable KnownRow rowFor(Mutation mutation) {
-        return new RowsBefore(store, record, List.of()).read(mutation);
+    public TabletCommand.@Nullable KnownRow rowFor(Mutation mutation, Key key, long hash) {
+        return new RowsBefore(store, record, List.of()).read(mutation, key, hash);
     }
 
     public FrozenTablet freeze() {

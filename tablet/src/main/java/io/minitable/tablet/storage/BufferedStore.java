@@ -1,116 +1,185 @@
 package io.minitable.tablet.storage;
 
-import io.minitable.core.Key;
-import java.util.EnumMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers small batches into larger ones. A tablet rewrites its progress and a retry record with every entry, and of
- * those only the latest reaches the store; and rows cost much less to insert together, while the processor's cache holds
- * the upper levels of the memtable, than one at a time.
+ * Gathers batches into runs of some thousand edits, and passes each on in the background, sorted, as one batch. A row in
+ * random order costs a cache miss at each level of RocksDB's skip list, and another when it is flushed; in a sorted run
+ * it costs a third of that. Of the progress and retry records that every entry rewrites, only the latest are passed on.
  *
- * <p>Batches are passed on whole and in order, so a crash still loses only a suffix of them.
+ * <p>Runs are passed on whole and in order, so a crash still loses only a suffix of the batches. Whoever cannot go on
+ * without a run passes it on itself, so nothing ever waits for the background to be scheduled.
  */
 public final class BufferedStore implements Store {
-    /** Passing on this many takes about a millisecond. */
-    private static final int MAX_EDITS = 256;
-
-    private static final int MAX_BYTES = 1 << 20;
+    /** With more than this many runs' bytes waiting, the thread that writes has to help. */
+    private static final int MAX_WAITING_RUNS = 3;
 
     private final Store store;
+    private final Executor background;
+    private final long runBytes;
 
-    /** An empty value is a delete. */
-    private final Map<Space, Map<Key, Optional<byte[]>>> buffered = new EnumMap<>(Space.class);
+    /** Held while the store is written to. It is taken before this object's monitor, which guards the buffers. */
+    private final Lock passing = new ReentrantLock();
 
-    private long bytes;
+    private final Deque<Run> waiting = new ArrayDeque<>();
+    private EditBuffer gathering = new EditBuffer();
+    private @Nullable EditBuffer spare;
+    private long waitingBytes;
+    private long lastRunNumber;
+    private volatile long passedRunNumber;
+    private boolean acceptedWrites = true;
 
-    public BufferedStore(Store store) {
+    /** Edits that are closed to additions, and the snapshot that is due right after them. */
+    private record Run(
+            long number, EditBuffer edits, @Nullable DeferredSnapshot snapshot) {}
+
+    /** A task that {@code background} is given may throw a {@link StoreException}; its run then stays in line. */
+    public BufferedStore(Store store, Executor background, long runBytes) {
         this.store = store;
-    }
-
-    private Map<Key, Optional<byte[]>> buffered(Space space) {
-        return buffered.computeIfAbsent(space, _ -> new LinkedHashMap<>());
-    }
-
-    @Override
-    public synchronized byte @Nullable [] get(Space space, byte[] key) {
-        Map<Key, Optional<byte[]>> entries = buffered(space);
-        Key wrapped = Key.wrap(key);
-        return entries.containsKey(wrapped) ? entries.get(wrapped).orElse(null) : store.get(space, key);
+        this.background = background;
+        this.runBytes = runBytes;
     }
 
     @Override
-    public synchronized void write(Consumer<Batch> writer) {
+    public byte @Nullable [] get(Space space, byte[] key) {
+        PackedEdits.Edit edit = findBuffered(space, key);
+        return edit == null ? store.get(space, key) : edit.value();
+    }
+
+    private synchronized PackedEdits.@Nullable Edit findBuffered(Space space, byte[] key) {
+        PackedEdits.Edit edit = gathering.of(space).find(key);
+        for (var runs = waiting.descendingIterator(); edit == null && runs.hasNext(); ) {
+            edit = runs.next().edits().of(space).find(key);
+        }
+        return edit;
+    }
+
+    @Override
+    public void write(Consumer<Batch> writer) {
         RecordedBatch batch = new RecordedBatch();
         writer.accept(batch);
-        if (batch.deletesSpans() || edits() + batch.size() > MAX_EDITS || bytes + batch.bytes() > MAX_BYTES) {
-            passOn(batch);
-        } else {
-            batch.replay(new Buffering());
-            bytes += batch.bytes();
+        if (batch.deletesSpans()) {
+            drain();
+            whilePassing(() -> store.write(batch::replay));
+            return;
+        }
+        while (waitingBytes() > MAX_WAITING_RUNS * runBytes) {
+            passOnUpTo(passedRunNumber + 1);
+        }
+        if (gather(batch) >= runBytes) {
+            passOnSoon();
         }
     }
 
-    private int edits() {
-        return buffered(Space.STATE).size()
-                + buffered(Space.ROWS).size()
-                + buffered(Space.CHANGES).size();
+    private synchronized long gather(RecordedBatch batch) {
+        batch.replay(gathering);
+        return gathering.bytes();
     }
 
-    private void passOn(RecordedBatch latest) {
-        store.write(batch -> {
-            buffered.forEach((space, entries) -> entries.forEach((key, value) -> {
-                if (value.isEmpty()) {
-                    batch.delete(space, key.bytes());
-                } else {
-                    batch.put(space, key.bytes(), value.get());
+    /** The bytes of the runs that the store has not been given yet. */
+    public synchronized long waitingBytes() {
+        return waitingBytes;
+    }
+
+    /** Ends the present run early. Until a run is passed on, {@link #approximateBytes} leaves it out. */
+    public void passOnSoon() {
+        passOnInBackground(endRun(null));
+    }
+
+    private void passOnInBackground(long runNumber) {
+        if (passedRunNumber < runNumber) {
+            background.execute(() -> passOnUpTo(runNumber));
+        }
+    }
+
+    private synchronized long endRun(@Nullable DeferredSnapshot snapshot) {
+        if (gathering.bytes() > 0 || snapshot != null) {
+            waiting.addLast(new Run(++lastRunNumber, gathering, snapshot));
+            waitingBytes += gathering.bytes();
+            gathering = spare == null ? new EditBuffer() : spare;
+            spare = null;
+        }
+        return lastRunNumber;
+    }
+
+    private void drain() {
+        passOnUpTo(endRun(null));
+    }
+
+    private void passOnUpTo(long runNumber) {
+        while (passedRunNumber < runNumber && oldestRun() != null) {
+            whilePassing(() -> {
+                Run run = oldestRun();
+                if (run != null && run.number() <= runNumber) {
+                    passOn(run);
                 }
-            }));
-            latest.replay(batch);
-        });
-        forget();
-    }
-
-    private synchronized void forget() {
-        buffered.values().forEach(Map::clear);
-
-        bytes = 0;
-    }
-
-    private synchronized Store drained() {
-        if (edits() > 0) {
-            passOn(new RecordedBatch());
+            });
         }
-        return store;
+    }
+
+    private synchronized @Nullable Run oldestRun() {
+        return waiting.peekFirst();
+    }
+
+    private void passOn(Run run) {
+        if (run.edits().bytes() > 0) {
+            store.write(run.edits()::replayInKeyOrder);
+        }
+        if (run.snapshot() != null) {
+            run.snapshot().take(store::snapshot);
+        }
+        retireOldestRun();
+    }
+
+    /** A busy store uses the same two buffers in turn, and a quiet one lets them go. */
+    private synchronized void retireOldestRun() {
+        Run run = waiting.removeFirst();
+        passedRunNumber = run.number();
+        waitingBytes -= run.edits().bytes();
+        if (run.edits().bytes() >= runBytes / 8) {
+            run.edits().clear();
+            spare = run.edits();
+        }
+    }
+
+    private void whilePassing(Runnable work) {
+        passing.lock();
+        try {
+            work.run();
+        } finally {
+            passing.unlock();
+        }
     }
 
     @Override
     public StoreCursor cursor(Span span) {
-        return drained().cursor(span);
+        drain();
+        return store.cursor(span);
     }
 
     @Override
-    public StoreSnapshot snapshot() {
-        try {
-            return drained().snapshot();
-        } catch (StoreException e) {
-            // Snapshots are taken on the loop, where a failure stops the node, and read by workers, which can retry.
-            return new FailedSnapshot(e);
-        }
+    public synchronized StoreSnapshot snapshot() {
+        long runNumber = lastRunNumber + 1;
+        DeferredSnapshot snapshot = new DeferredSnapshot(() -> passOnUpTo(runNumber));
+        passOnInBackground(endRun(snapshot));
+        return snapshot;
     }
 
     @Override
     public void flush() {
-        drained().flush();
+        drain();
+        store.flush();
     }
 
     @Override
     public long approximateBytes(Span span) {
-        return drained().approximateBytes(span);
+        return store.approximateBytes(span);
     }
 
     @Override
@@ -133,51 +202,39 @@ public final class BufferedStore implements Store {
         return store.isCorrupt();
     }
 
+    /** While a run is being passed on, the last answer stands, as a new one would have to wait for it. */
     @Override
-    public synchronized boolean acceptsWrites() {
-        return store.acceptsWrites();
+    public boolean acceptsWrites() {
+        if (passing.tryLock()) {
+            try {
+                acceptedWrites = store.acceptsWrites();
+            } finally {
+                passing.unlock();
+            }
+        }
+        return acceptedWrites;
     }
 
     @Override
     public void reset() {
-        forget();
-        store.reset();
+        whilePassing(() -> {
+            forget();
+            store.reset();
+        });
     }
 
     @Override
     public void close() {
-        store.close();
+        whilePassing(() -> {
+            forget();
+            store.close();
+        });
     }
 
-    private record FailedSnapshot(StoreException failure) implements StoreSnapshot {
-        @Override
-        public byte[] get(Space space, byte[] key) {
-            throw failure;
-        }
-
-        @Override
-        public StoreCursor cursor(Span span) {
-            throw failure;
-        }
-
-        @Override
-        public void close() {}
-    }
-
-    private final class Buffering implements Batch {
-        @Override
-        public void put(Space space, byte[] key, byte[] value) {
-            buffered(space).put(Key.wrap(key), Optional.of(value));
-        }
-
-        @Override
-        public void delete(Space space, byte[] key) {
-            buffered(space).put(Key.wrap(key), Optional.empty());
-        }
-
-        @Override
-        public void delete(Span span) {
-            throw new IllegalStateException("spans are never buffered");
-        }
+    private synchronized void forget() {
+        gathering = new EditBuffer();
+        waiting.clear();
+        waitingBytes = 0;
+        passedRunNumber = lastRunNumber;
     }
 }

@@ -7,33 +7,22 @@ import java.util.function.Consumer;
 /** A batch that is kept in memory, to be applied later or not at all. */
 final class RecordedBatch implements Batch {
     private final List<Consumer<Batch>> edits = new ArrayList<>();
-    private long bytes;
     private boolean deletesSpans;
 
     @Override
     public void put(Space space, byte[] key, byte[] value) {
         edits.add(batch -> batch.put(space, key, value));
-        bytes += key.length + value.length;
     }
 
     @Override
     public void delete(Space space, byte[] key) {
         edits.add(batch -> batch.delete(space, key));
-        bytes += key.length;
     }
 
     @Override
     public void delete(Span span) {
         edits.add(batch -> batch.delete(span));
         deletesSpans = true;
-    }
-
-    int size() {
-        return edits.size();
-    }
-
-    long bytes() {
-        return bytes;
     }
 
     boolean deletesSpans() {

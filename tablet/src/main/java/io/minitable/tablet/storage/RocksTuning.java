@@ -2,6 +2,8 @@ package io.minitable.tablet.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -17,8 +19,8 @@ import org.rocksdb.RocksDBException;
 
 /** RocksDB's options, and the owner of the native objects that hold them. */
 final class RocksTuning implements AutoCloseable {
-    private static final int LEVEL0_FILES = 12;
-    private static final int BACKLOGGED_LEVEL0_FILES = 3 * LEVEL0_FILES;
+    private static final int LEVEL0_FILES = 24;
+    private static final int BACKLOGGED_LEVEL0_FILES = 2 * LEVEL0_FILES;
     private static final int BACKLOGGED_WRITE_BUFFERS = 2;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
@@ -27,7 +29,7 @@ final class RocksTuning implements AutoCloseable {
 
     RocksTuning(StoreOptions options) {
         this.options = options;
-        cache = own(new LRUCache(options.cacheBytes(), 4, false, 0.6));
+        cache = own(new LRUCache(options.cacheBytes(), 4, false, 0.9));
     }
 
     /** Both levels of backlog come before the limits at which RocksDB would stall the thread that writes. */
@@ -59,21 +61,23 @@ final class RocksTuning implements AutoCloseable {
     }
 
     ColumnFamilyOptions family(Space space) {
-        ColumnFamilyOptions family = own(new ColumnFamilyOptions())
+        ColumnFamilyOptions family = own(resumingInserts())
                 .setWriteBufferSize(options.writeBufferBytes())
                 .setMaxWriteBufferNumber(BACKLOGGED_WRITE_BUFFERS + 3)
                 .setLevel0SlowdownWritesTrigger(3 * BACKLOGGED_LEVEL0_FILES)
                 .setLevel0StopWritesTrigger(4 * BACKLOGGED_LEVEL0_FILES)
                 // A wide level 0 and a large first level halve the times that a row is rewritten.
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
-                .setMaxBytesForLevelBase(16 * options.writeBufferBytes())
+                .setMaxBytesForLevelBase(32 * options.writeBufferBytes())
                 // Nine rows in ten lie in the last level; compressing the others costs CPU at each rewrite and saves
                 // little.
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
         BlockBasedTableConfig table = new BlockBasedTableConfig()
                 .setBlockCache(cache)
-                .setBlockSize(4 << 10)
+                .setBlockSize(8 << 10)
+                // With shared prefixes the index is a third of the size, and so stays in the cache.
+                .setIndexBlockRestartInterval(16)
                 .setPinL0FilterAndIndexBlocksInCache(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setIndexType(IndexType.kTwoLevelIndexSearch);
@@ -84,6 +88,13 @@ final class RocksTuning implements AutoCloseable {
             family.setWriteBufferSize(options.writeBufferBytes() / 4).setLevel0FileNumCompactionTrigger(4);
         }
         return family.setTableFormatConfig(table);
+    }
+
+    /** Each insert of a sorted run searches on from the one before. The Java binding has no setter for that. */
+    private static ColumnFamilyOptions resumingInserts() {
+        Properties options = new Properties();
+        options.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.1");
+        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(options));
     }
 
     <T extends AbstractNativeReference> T own(T object) {

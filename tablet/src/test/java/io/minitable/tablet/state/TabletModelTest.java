@@ -81,7 +81,8 @@ class TabletModelTest {
                 Mutation.Kind.INSERT,
                 Mutation.Kind.UPDATE,
                 Mutation.Kind.UPSERT,
-                Mutation.Kind.DELETE);
+                Mutation.Kind.DELETE,
+                Mutation.Kind.ERASE);
         TabletCommand.Builder entry = TabletCommand.newBuilder().setProposedTimestamp(now);
         for (int client = 0; client < 3; client++) {
             entry.addWrites(request(
@@ -114,11 +115,13 @@ class TabletModelTest {
         assertThat(timestamp != 0).isEqualTo(applies);
         if (applies) {
             assertThat(timestamp).isGreaterThan(Math.max(lastBefore, before == null ? 0 : before.commitTimestamp()));
-            StoredRow after = mutation.getKind() == Mutation.Kind.DELETE
+            StoredRow after = mutation.getKind() == Mutation.Kind.DELETE || mutation.getKind() == Mutation.Kind.ERASE
                     ? null
                     : new StoredRow(key, timestamp, mutation.getValue().toByteArray());
             rows.compute(key, (_, _) -> after);
-            history.add(new Change(key, key.hash(), timestamp, before, after));
+            if (before != null || after != null) {
+                history.add(new Change(key, key.hash(), timestamp, before, after));
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,7 @@ class RocksStoreTest {
     @Test
     void agreesWithItsTwinOnRandomEdits() {
         Random random = new Random(1);
-        try (Store rocks = new BufferedStore(open());
+        try (Store rocks = new BufferedStore(open(), ForkJoinPool.commonPool(), 1000);
                 Store twin = new MemoryStore()) {
             for (int step = 0; step < 3000; step++) {
                 byte[] key = bytes(random.nextInt(300));
