@@ -357,6 +357,7 @@
           <useManifestOnlyJar>false</useManifestOnlyJar>
           <systemPropertyVariables>
             <minitable.root>${maven.multiModuleProjectDirectory}</minitable.root>
+            <slf4j.internal.verbosity>ERROR</slf4j.internal.verbosity>
             <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
           </systemPropertyVariables>
         </configuration>

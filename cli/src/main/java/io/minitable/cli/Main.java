@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            CertsCommand.class,
             ImportCommand.class,
             WorkloadCommand.class,
             ReportCommand.class,
@@ -34,7 +35,6 @@ import picocli.CommandLine.ScopeType;
             FailureBenchCommand.class,
             SimulateCommand.class,
             PanelBenchmark.class,
-            CertsCommand.class,
         })
 public final class Main {
     @Option(

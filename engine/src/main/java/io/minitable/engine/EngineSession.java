@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection to an {@link Engine}. One thread at a time uses it; any thread may cancel it.
  *
- * <p>A session has at most one open cursor: the next statement ends it. Once cancelled or past its
- * time limit, a session can only be closed. Closing drops its temporary tables and rolls back.
+ * <p>A session has at most one open cursor: the next statement ends it. Once cancelled,
+ * a session can only be closed. Closing drops its temporary tables and rolls back.
  */
 public final class EngineSession implements AutoCloseable {
     private static final int MAX_ROLLBACK_ATTEMPTS = 100;

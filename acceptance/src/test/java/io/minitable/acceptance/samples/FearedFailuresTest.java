@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The three failures that a customer fears most, on real processes, judged by the checker. The largest sample is 100%,
+ * The three failures that would most easily make a sample drift, on real processes, judged by the checker. The largest sample is 100%,
  * so every mutation is a sample mutation. {@code -Dminitable.size=full} runs them at 20,000 mutations a second.
  */
 class FearedFailuresTest {
