@@ -11,16 +11,19 @@ import io.minitable.lab.workload.WorkloadCommand;
 import io.minitable.lab.writes.WriteBenchCommand;
 import io.minitable.node.Commands;
 import io.minitable.node.NodeCommand;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/minitable}. */
 @Command(
         name = "minitable",
-        description = "A sharded table store that keeps small, always-current samples beside each big table.",
-        subcommands = {
+        description = "A sharded table store that keeps small, always-current samples beside each big table.")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -34,9 +37,8 @@ import picocli.CommandLine.ScopeType;
             FeatureBenchCommand.class,
             FailureBenchCommand.class,
             SimulateCommand.class,
-            PanelBenchmark.class,
-        })
-public final class Main {
+            PanelBenchmark.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -50,8 +52,19 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        CommandLine line = Commands.of(new Main());
+        CommandSpec root = CommandSpec.forAnnotatedObject(new Main());
+        commandsFor(arguments).forEach(command -> root.addSubcommand(null, new CommandLine(command)));
+        CommandLine line = Commands.of(root);
         line.getCommandSpec().version("minitable " + Main.class.getPackage().getImplementationVersion());
         System.exit(line.execute(arguments));
+    }
+
+    /** Building all the commands from their annotations would take longer than starting the JVM. */
+    private static List<Class<?>> commandsFor(String[] arguments) {
+        String first = arguments.length == 0 ? "" : arguments[0];
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> command.getAnnotation(Command.class).name().equals(first))
+                .toList();
+        return named.isEmpty() && !first.equals("--version") ? COMMANDS : named;
     }
 }

@@ -9,7 +9,6 @@ import com.sun.net.httpserver.HttpsServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.minitable.rpc.net.Credentials;
 import io.minitable.rpc.net.ProcessEnvironment;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -45,8 +44,7 @@ public final class HttpPort {
             return HttpServer.create(address, 0);
         }
         HttpsServer server = HttpsServer.create(address, 0);
-        server.setHttpsConfigurator(
-                new HttpsConfigurator(((JdkSslContext) credentials.get().forPublicServer()).context()));
+        server.setHttpsConfigurator(new HttpsConfigurator(credentials.get().forHttpsServer()));
         return server;
     }
 

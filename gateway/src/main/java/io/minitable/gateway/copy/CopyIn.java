@@ -2,6 +2,7 @@ package io.minitable.gateway.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.client.Write;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -21,12 +22,19 @@ import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.Utf8;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */
 public final class CopyIn {
+    private static final int NO_FIELD = -1;
+
+    private record Line(long number, List<byte @Nullable []> fields, BitSet defaulted) {}
+
+    private record Encoded(long line, Write write) {}
+
     private final StatementContext context;
     private final CopyOptions options;
     private final Table.Stored table;
@@ -34,6 +42,9 @@ public final class CopyIn {
     private final List<Integer> positions;
     private final List<PgType> types;
     private final @Nullable Object[] defaults;
+
+    /** What a row may hold beyond its input. */
+    private final long defaultsBytes;
 
     private CopyIn(Statement.Copy copy, StatementContext context) {
         context.session().requireMayChange(Privilege.WRITER, "COPY FROM");
@@ -51,6 +62,7 @@ public final class CopyIn {
                 .map(position -> PgType.of(columns.get(position).type()))
                 .toList();
         this.defaults = columns.stream().map(Column::defaultValue).toArray();
+        this.defaultsBytes = InParallel.sizeBytes(defaults);
         if (Set.copyOf(names).size() < names.size()) {
             throw SqlState.DUPLICATE_COLUMN.error("a column is specified more than once");
         }
@@ -76,27 +88,59 @@ public final class CopyIn {
 
     private void readAll(RowReader reader, Formats formats, NewRows rows) {
         ZoneId zone = context.session().settings().zone();
-        int field = -1;
-        try {
-            skipHeader(reader);
-            for (List<byte @Nullable []> fields = reader.next(); fields != null; fields = reader.next()) {
-                requireAllFields(fields.size());
-                @Nullable Object[] row = defaults.clone();
-                for (field = 0; field < fields.size(); field++) {
-                    Object value = reader.isDefault(field)
-                            ? defaults[positions.get(field)]
-                            : formats.decode(field, types.get(field), fields.get(field), zone);
-                    row[positions.get(field)] =
-                            table.schema().columns().get(positions.get(field)).coerce(value);
-                }
-                field = -1;
-                rows.add(Arrays.asList(row));
-            }
-        } catch (MinitableException bad) {
-            String place = "COPY " + table.name() + ", line " + reader.line()
-                    + (field < 0 ? "" : ", column " + names.get(field));
-            throw new MinitableException(bad.state(), bad.getMessage() + " (" + place + ")", bad.hint(), bad);
+        InParallel<Line, Encoded> converter =
+                new InParallel<>(line -> encode(line, formats, zone, rows), row -> add(row, rows));
+        for (Line line = read(reader, converter, true); line != null; line = read(reader, converter, false)) {
+            converter.add(line, InParallel.sizeBytes(line.fields().toArray()) + defaultsBytes);
         }
+        converter.finish();
+    }
+
+    private @Nullable Line read(RowReader reader, InParallel<Line, Encoded> earlier, boolean isFirst) {
+        try {
+            if (isFirst) {
+                skipHeader(reader);
+            }
+            List<byte @Nullable []> fields = reader.next();
+            return fields == null ? null : new Line(reader.line(), fields, reader.defaulted());
+        } catch (MinitableException bad) {
+            // The first fault in the input is the one to report.
+            earlier.finish();
+            throw placed(bad, reader.line(), NO_FIELD);
+        }
+    }
+
+    private Encoded encode(Line line, Formats formats, ZoneId zone, NewRows rows) {
+        int field = NO_FIELD;
+        try {
+            requireAllFields(line.fields().size());
+            @Nullable Object[] row = defaults.clone();
+            for (field = 0; field < names.size(); field++) {
+                int position = positions.get(field);
+                Object value = line.defaulted().get(field)
+                        ? defaults[position]
+                        : formats.decode(field, types.get(field), line.fields().get(field), zone);
+                row[position] = table.schema().columns().get(position).coerce(value);
+            }
+            field = NO_FIELD;
+            return new Encoded(line.number(), rows.encode(Arrays.asList(row)));
+        } catch (MinitableException bad) {
+            throw placed(bad, line.number(), field);
+        }
+    }
+
+    private void add(Encoded row, NewRows rows) {
+        try {
+            rows.add(row.write());
+        } catch (MinitableException bad) {
+            throw placed(bad, row.line(), NO_FIELD);
+        }
+    }
+
+    private MinitableException placed(MinitableException bad, long line, int field) {
+        String place =
+                "COPY " + table.name() + ", line " + line + (field == NO_FIELD ? "" : ", column " + names.get(field));
+        return new MinitableException(bad.state(), bad.getMessage() + " (" + place + ")", bad.hint(), bad);
     }
 
     private void skipHeader(RowReader reader) {

@@ -74,6 +74,18 @@ public final class CopyOut {
         return count;
     }
 
+    private List<@Nullable String> texts(@Nullable Object[] row) {
+        List<@Nullable String> fields = new ArrayList<>(columns.size());
+        for (int i = 0; i < columns.size(); i++) {
+            Object value = row[i];
+            fields.add(
+                    value == null
+                            ? null
+                            : TextValues.format(columns.get(i).type().kind(), value, zone));
+        }
+        return fields;
+    }
+
     private long sendText(Rows rows) {
         List<String> names = columns.stream().map(Table.Field::name).toList();
         DelimitedWriter writer = new DelimitedWriter(options, names);
@@ -81,18 +93,13 @@ public final class CopyOut {
         if (options.header() != CopyOptions.Header.ABSENT) {
             output.copyData(writer.header(names));
         }
+        InParallel<@Nullable Object[], byte[]> lines =
+                new InParallel<>(row -> writer.row(texts(row)), output::copyData);
         long count = 0;
         for (@Nullable Object[] row = rows.next(); row != null; row = rows.next(), count++) {
-            List<@Nullable String> fields = new ArrayList<>(columns.size());
-            for (int i = 0; i < columns.size(); i++) {
-                Object value = row[i];
-                fields.add(
-                        value == null
-                                ? null
-                                : TextValues.format(columns.get(i).type().kind(), value, zone));
-            }
-            output.copyData(writer.row(fields));
+            lines.add(row, InParallel.sizeBytes(row));
         }
+        lines.finish();
         output.signal(Output.Signal.COPY_DONE);
         return count;
     }

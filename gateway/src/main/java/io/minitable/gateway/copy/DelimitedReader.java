@@ -20,7 +20,6 @@ final class DelimitedReader implements RowReader {
     private final CopyOptions options;
     private final byte[] nullText;
     private final byte @Nullable [] defaultText;
-    private final BitSet defaulted = new BitSet();
     private final BitSet neverNull;
     private final BitSet nullEvenIfQuoted;
 
@@ -28,6 +27,7 @@ final class DelimitedReader implements RowReader {
     private final Bytes raw = new Bytes();
 
     private final Bytes meant = new Bytes();
+    private BitSet defaulted = new BitSet(0);
     private int rowBytes;
     private long line;
     private long lineBreaks;
@@ -49,6 +49,7 @@ final class DelimitedReader implements RowReader {
             return null;
         }
         List<byte @Nullable []> fields = new ArrayList<>();
+        defaulted = new BitSet(0);
         rowBytes = 0;
         int ending;
         do {
@@ -161,8 +162,8 @@ final class DelimitedReader implements RowReader {
     }
 
     @Override
-    public boolean isDefault(int field) {
-        return defaulted.get(field);
+    public BitSet defaulted() {
+        return defaulted;
     }
 
     @Override

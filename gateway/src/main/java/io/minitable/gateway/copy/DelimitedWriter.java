@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the lines of COPY's text and CSV formats. */
 final class DelimitedWriter {
+    private static final int USUAL_LINE_CHARACTERS = 512;
     private static final String CONTROLS = "\b\f\n\r\t\013\\";
     private static final String CONTROL_LETTERS = "bfnrtv\\";
 
@@ -28,7 +29,7 @@ final class DelimitedWriter {
     }
 
     private byte[] line(List<? extends @Nullable String> fields, BitSet quoted) {
-        StringBuilder out = new StringBuilder();
+        StringBuilder out = new StringBuilder(USUAL_LINE_CHARACTERS);
         for (int i = 0; i < fields.size(); i++) {
             String field = fields.get(i);
             if (i > 0) {

@@ -2,6 +2,7 @@ package io.minitable.gateway.copy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,9 @@ interface RowReader {
     @Nullable
     List<byte @Nullable []> next();
 
-    /** Whether this field of the latest row asked for its column's default. */
-    default boolean isDefault(int field) {
-        return false;
+    /** The fields of the latest row that asked for their columns' defaults. */
+    default BitSet defaulted() {
+        return new BitSet(0);
     }
 
     /** The line on which the latest row began, from 1. */

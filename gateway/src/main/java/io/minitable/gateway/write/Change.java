@@ -16,7 +16,11 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
     private static final int OVERHEAD_BYTES = 32;
 
     static Change of(Mutation.Kind kind, Key key, ByteString value, long ifTimestamp) {
-        return new Change(new Write(kind, key, value, ifTimestamp), ByteString.EMPTY, ByteString.EMPTY, 0);
+        return of(new Write(kind, key, value, ifTimestamp));
+    }
+
+    static Change of(Write write) {
+        return new Change(write, ByteString.EMPTY, ByteString.EMPTY, 0);
     }
 
     Key key() {

@@ -9,6 +9,7 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -16,6 +17,7 @@ import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a write's expressions over rows that the gateway holds. */
@@ -40,8 +42,20 @@ final class Expressions {
             }
             return results;
         }
-        Relation held = new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
+        Relation held = rows.size() == 1
+                ? asLiterals(inputs, rows.getFirst(), Trees.append(outputs, condition))
+                : new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
         return select(context, write, held, condition, outputs).toList();
+    }
+
+    /** The values that the expressions read. Making and filling a table for one row takes longer than the query. */
+    private static Relation asLiterals(List<Scalar.Variable> inputs, @Nullable Object[] row, List<Scalar> expressions) {
+        Set<Scalar.Variable> read = Trees.variables(expressions);
+        List<Scalar.Variable> columns = inputs.stream().filter(read::contains).toList();
+        List<Scalar> values = columns.stream()
+                .<Scalar>map(column -> new Scalar.Constant(row[inputs.indexOf(column)], column.type()))
+                .toList();
+        return new Relation.Values(columns, List.of(values));
     }
 
     static Rows select(

@@ -39,7 +39,7 @@ final class Inserts {
         BoundWrite.OnConflict conflict = insert.onConflict();
         if (conflict == null) {
             try (NewRows rows = new NewRows(context, write.table())) {
-                forEachRow(rows::add);
+                forEachRow(row -> rows.add(rows.encode(row)));
                 return rows.write(onWritten);
             }
         }

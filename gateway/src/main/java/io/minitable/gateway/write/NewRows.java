@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import io.minitable.client.Write;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
@@ -30,9 +31,14 @@ public final class NewRows implements AutoCloseable {
         this.spool = new Spool(context.services().spools());
     }
 
-    /** Takes the values of all the table's columns. A repeat that there was no memory to find is left to the tablets. */
-    public void add(List<@Nullable Object> row) {
-        Change change = insertion(table.schema(), row);
+    /** Checks the values of all the table's columns. Any thread may call it. */
+    public Write encode(List<@Nullable Object> row) {
+        return insertion(table.schema(), row).write();
+    }
+
+    /** A repeated key that there was no memory to find is left to the tablets. */
+    public void add(Write encoded) {
+        Change change = Change.of(encoded);
         if (!keys.add(change.key())) {
             throw duplicate(change.key());
         }

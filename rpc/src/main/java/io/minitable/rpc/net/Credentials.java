@@ -11,6 +11,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
@@ -28,12 +29,19 @@ public record Credentials(Path directory) {
         return build(() -> server().build());
     }
 
+    /** The same for the JDK's HTTP server. */
+    public SSLContext forHttpsServer() {
+        return ofTheJdk(this::server);
+    }
+
     /** For asking a node's HTTP port. It trusts this cluster's authority alone. */
     public SSLContext forHttpsClient() {
-        return ((JdkSslContext) build(() -> SslContextBuilder.forClient()
-                        .sslProvider(SslProvider.JDK)
-                        .trustManager(file(AUTHORITY_FILE))
-                        .build()))
+        return ofTheJdk(() -> SslContextBuilder.forClient().trustManager(file(AUTHORITY_FILE)));
+    }
+
+    private SSLContext ofTheJdk(Supplier<SslContextBuilder> builder) {
+        return ((JdkSslContext)
+                        build(() -> builder.get().sslProvider(SslProvider.JDK).build()))
                 .context();
     }
 

@@ -49,8 +49,7 @@ final class DateTimeParser {
     private static final Pattern TIME_ONLY = Pattern.compile(TIME + ZONE);
 
     /** What the text said: a day, a time that may run to the day's very end, and perhaps a zone. */
-    private record Fields(
-            LocalDate date, long microOfDay, @Nullable ZoneId zone) {
+    record Fields(LocalDate date, long microOfDay, @Nullable ZoneId zone) {
         LocalDateTime local() {
             return date.atStartOfDay().plus(microOfDay, ChronoUnit.MICROS);
         }
@@ -98,6 +97,11 @@ final class DateTimeParser {
     }
 
     private static Fields fields(String typeName, String text, ZoneId sessionZone) {
+        Fields usual = IsoDateTime.read(text);
+        return usual == null ? inAnyLayout(typeName, text, sessionZone) : usual;
+    }
+
+    private static Fields inAnyLayout(String typeName, String text, ZoneId sessionZone) {
         String lower = normalize(typeName, text);
         for (Pattern layout : LAYOUTS) {
             Matcher matcher = layout.matcher(lower);

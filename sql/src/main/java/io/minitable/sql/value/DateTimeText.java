@@ -72,7 +72,11 @@ final class DateTimeText {
     }
 
     private static void pad(StringBuilder out, long number, int width) {
-        String digits = Long.toString(number);
-        out.repeat('0', Math.max(0, width - digits.length())).append(digits);
+        for (long bound = 10, digits = 1; digits < width; bound *= 10, digits++) {
+            if (number < bound) {
+                out.append('0');
+            }
+        }
+        out.append(number);
     }
 }

@@ -102,6 +102,9 @@ final class NumberText {
         if (value == 0) {
             return shortest.startsWith("-") ? "-0" : "0";
         }
+        if (Math.abs(value) < 1e6 && shortest.indexOf('E') < 0) {
+            return shortest.endsWith(".0") ? shortest.substring(0, shortest.length() - 2) : shortest;
+        }
         BigDecimal decimal = new BigDecimal(shortest).stripTrailingZeros();
         int exponent = decimal.precision() - decimal.scale() - 1;
         if (exponent >= -4 && exponent < plainDigits) {

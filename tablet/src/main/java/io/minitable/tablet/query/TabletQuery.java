@@ -62,8 +62,11 @@ final class TabletQuery implements PageSource {
         }
         RowCursor source = rows == null ? view.rows(keys, HashBand.ALL) : rows;
         rows = source;
-        session.execute("CREATE OR REPLACE TEMP TABLE " + CHUNK.name() + " (" + layout.definitions() + ")");
-        session.append(CHUNK, writer -> load(writer, source));
+        // The driver appends 2,048 rows at a time, and would commit each time.
+        session.inTransaction(() -> {
+            session.execute("CREATE OR REPLACE TEMP TABLE " + CHUNK.name() + " (" + layout.definitions() + ")");
+            session.append(CHUNK, writer -> load(writer, source));
+        });
         chunkBytes = Math.min(chunkBytes * 4, MAX_CHUNK_BYTES);
         return session.query(sql);
     }
