@@ -11,8 +11,6 @@ import io.minitable.acceptance.TestCluster;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.rpc.net.Credentials;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -78,11 +76,10 @@ class MutualTlsTest {
         }
     }
 
-    private static HttpClient browserTrusting(Path certificates) throws Exception {
-        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
-                .trustManager(certificates.resolve(Credentials.AUTHORITY_FILE).toFile())
+    private static HttpClient browserTrusting(Path certificates) {
+        return HttpClient.newBuilder()
+                .sslContext(new Credentials(certificates).forHttpsClient())
                 .build();
-        return HttpClient.newBuilder().sslContext(tls.context()).build();
     }
 
     private int get(HttpClient browser, String path, String login) throws Exception {

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */
 public final class CopyIn {
+    private static final String SHAPE_HINT =
+            "COPY takes one value for each column on every line, so look for a blank line"
+                    + " or another DELIMITER. 'minitable import' reads files as spreadsheets save them.";
     private static final int NO_FIELD = -1;
 
     private record Line(long number, List<byte @Nullable []> fields, BitSet defaulted) {}
@@ -157,10 +160,10 @@ public final class CopyIn {
 
     private void requireAllFields(int count) {
         if (count < names.size()) {
-            throw CopyOptions.BAD_FORMAT.error("missing data for column \"" + names.get(count) + "\"");
+            throw CopyOptions.BAD_FORMAT.error("missing data for column \"" + names.get(count) + "\"", SHAPE_HINT);
         }
         if (count > names.size()) {
-            throw CopyOptions.BAD_FORMAT.error("extra data after last expected column");
+            throw CopyOptions.BAD_FORMAT.error("extra data after last expected column", SHAPE_HINT);
         }
     }
 
