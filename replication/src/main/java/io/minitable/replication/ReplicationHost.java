@@ -27,11 +27,14 @@ public interface ReplicationHost<R> {
      * Starts a founder of a new group, whose machine the store has just made, with applied index 0.
      * Completes when the replica is durable. If the group has already left this node, the machine is
      * destroyed instead.
-     *
-     * @param firstLife true only if the group's id was chosen after this process started, so that it
-     *     cannot have voted before. Otherwise the replica waits to hear from all the other founders
      */
-    CompletableFuture<Void> create(long groupId, StateMachine<R> machine, boolean firstLife);
+    CompletableFuture<Void> create(long groupId, StateMachine<R> machine);
+
+    /**
+     * Says that the group ids from this one on were given out after this process started. Their replicas cannot have
+     * voted in an earlier life, so they wait to hear from nobody, however they come to this node.
+     */
+    void expectNewGroupsFrom(long groupId);
 
     /** The local replica of a group. It may have no state yet. */
     Optional<ReplicatedGroup<R>> group(long groupId);

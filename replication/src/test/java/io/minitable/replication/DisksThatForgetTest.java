@@ -140,8 +140,11 @@ class DisksThatForgetTest {
     void foundersThatMayHaveLivedBeforeWaitForEachOther() {
         List<TestNode> founders = groups.nodes.subList(0, 3);
         third.crash();
-        groups.create(first, GROUP, founders, false);
-        groups.create(second, GROUP, founders, false);
+        groups.history.nextGroupId = GROUP + 1;
+        for (TestNode node : List.of(first, second)) {
+            node.restart();
+            groups.create(node, GROUP, founders);
+        }
         world.runFor(Duration.ofSeconds(10));
         assertThat(groups.leader(GROUP)).isEmpty();
         third.start();

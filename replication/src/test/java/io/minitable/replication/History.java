@@ -11,6 +11,9 @@ final class History {
     private final NavigableMap<Long, NavigableMap<Long, Ledger.State>> states = new TreeMap<>();
     private final Map<List<Long>, Long> leaders = new HashMap<>();
 
+    /** Above the id of every group that any node has had. */
+    long nextGroupId;
+
     static void check(boolean condition, String violation) {
         if (!condition) {
             throw new IllegalStateException(violation);

@@ -44,6 +44,7 @@ final class Ledger implements StateMachine<Long> {
         this.groupId = groupId;
         this.state = state;
         this.founders = founders;
+        store.history.nextGroupId = Math.max(store.history.nextGroupId, groupId + 1);
     }
 
     @Override

@@ -46,22 +46,54 @@ final class RandomFaults {
     /** Afterwards one disk is emptied while another goes back to an old copy. A group may block, but not diverge. */
     void runAndLoseTwoDisks() {
         run();
+        loseOneMachine();
         loading = true;
         load();
+        wanted.replaceAll((_, voters) -> random.nextBoolean() ? voters : TestGroups.refs(pick(3)));
         List<TestNode> nodes = pick(3);
         TestNode.Backup backup = null;
         for (int life = random.nextInt(1, 4); life > 0; life--) {
-            nodes.getFirst().stopCleanly();
+            endLife(nodes.getFirst());
             backup = backup == null || random.nextBoolean() ? nodes.getFirst().backUp() : backup;
             nodes.getFirst().start();
             world.runFor(Duration.ofMillis(random.nextInt(2000)));
+            backup = random.nextInt(4) == 0 ? nodes.getFirst().backUp() : backup;
         }
-        nodes.get(1).stopCleanly();
+        endLife(nodes.get(1));
         world.runFor(Duration.ofMillis(random.nextInt(3000)));
         nodes.get(2).wipe();
         nodes.getFirst().restore(backup);
         heal();
         world.runFor(Duration.ofSeconds(5));
+    }
+
+    private void endLife(TestNode node) {
+        if (random.nextBoolean()) {
+            node.stopCleanly();
+        } else {
+            node.kill();
+        }
+    }
+
+    /** Every group moves, and some split, under faults that restart nothing. One machine is lost meanwhile, and stays away. */
+    private void loseOneMachine() {
+        loading = true;
+        load();
+        TestNode lost = any(groups.nodes);
+        for (int step = 0, fatal = random.nextInt(STEPS / 4); step < STEPS / 4; step++) {
+            wanted.put(any(List.copyOf(wanted.keySet())), TestGroups.refs(pick(3)));
+            disturb(any(groups.nodes));
+            world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 30 : 600)));
+            if (step == fatal) {
+                lost.crash();
+                groups.nodes.remove(lost);
+            }
+        }
+        wanted.replaceAll((_, _) -> TestGroups.refs(pick(3)));
+        settle();
+        groups.nodes.add(lost);
+        paused.remove(lost);
+        lost.wipe();
     }
 
     private void run() {
@@ -76,6 +108,11 @@ final class RandomFaults {
             fault(any(groups.nodes));
             world.runFor(Duration.ofMillis(random.nextBoolean() ? random.nextInt(10) : random.nextInt(1500)));
         }
+        wanted.replaceAll((_, voters) -> voters.size() == 3 ? voters : TestGroups.refs(pick(3)));
+        settle();
+    }
+
+    private void settle() {
         heal();
         groups.await(
                 "all moves",
@@ -125,12 +162,13 @@ final class RandomFaults {
     }
 
     private void fault(TestNode node) {
-        long groupId = any(List.copyOf(wanted.keySet()));
-        Optional<ReplicatedGroup<Long>> leader =
-                groups.leader(groupId).filter(one -> !paused.contains(one)).map(one -> one.group(groupId));
         switch (random.nextInt(18)) {
             case 0 -> node.crash();
-            case 1 -> restart(node);
+            case 1 -> {
+                node.kill();
+                paused.remove(node);
+                node.start();
+            }
             case 2 -> {
                 if (node.isUp() && !paused.contains(node)) {
                     node.stopCleanly();
@@ -139,12 +177,26 @@ final class RandomFaults {
                 restart(node);
             }
             case 3 -> groups.nodes.stream().filter(_ -> random.nextInt(4) > 0).forEach(this::restart);
-            case 4 -> world.network().isolate(node.self.getAddress());
-            case 5 ->
+            case 4, 5 ->
+                wanted.put(any(List.copyOf(wanted.keySet())), TestGroups.refs(pick(random.nextInt(8) == 0 ? 2 : 3)));
+            case 6 -> backups.put(node.self.getName(), node.backUp());
+            case 7 -> rollBack(node);
+            default -> disturb(node);
+        }
+    }
+
+    /** A fault or a command after which every process still runs. */
+    private void disturb(TestNode node) {
+        long groupId = any(List.copyOf(wanted.keySet()));
+        Optional<ReplicatedGroup<Long>> leader =
+                groups.leader(groupId).filter(one -> !paused.contains(one)).map(one -> one.group(groupId));
+        switch (random.nextInt(10)) {
+            case 0 -> world.network().isolate(node.self.getAddress());
+            case 1 ->
                 world.network()
                         .cutOneWay(
                                 node.self.getAddress(), any(groups.nodes).self.getAddress());
-            case 6 ->
+            case 2 ->
                 world.network()
                         .setConditions(new VirtualNetwork.Conditions(
                                 Duration.ofMillis(5),
@@ -152,19 +204,16 @@ final class RandomFaults {
                                 0.05,
                                 0.1,
                                 Duration.ofMillis(random.nextInt(3000))));
-            case 7 -> {
+            case 3 -> {
                 node.process.pause();
                 paused.add(node);
             }
-            case 8, 9 -> wanted.put(groupId, TestGroups.refs(pick(random.nextInt(8) == 0 ? 2 : 3)));
-            case 10 ->
-                leader.filter(_ -> wanted.size() < 5).ifPresent(group -> {
+            case 4 ->
+                leader.filter(_ -> wanted.size() < 6).ifPresent(group -> {
                     var _ = group.propose(ByteString.copyFromUtf8("split " + nextGroupId++));
                 });
-            case 11 -> leader.ifPresent(group -> group.transferLeadership(node.self));
-            case 12 -> backups.put(node.self.getName(), node.backUp());
-            case 13 -> rollBack(node);
-            case 14 -> {
+            case 5 -> leader.ifPresent(group -> group.transferLeadership(node.self));
+            case 6 -> {
                 node.process.setMaxWorkTime(Duration.ofMillis(random.nextInt(100)));
                 var _ = node.store.flush();
             }

@@ -14,7 +14,6 @@ import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -129,27 +128,6 @@ class ReplicatedGroupTest {
     }
 
     @Test
-    void aVoterThatIsLostDuringAMoveAlmostNeverLeavesTheGroupStuck() {
-        List<Integer> stuckAtMillis = IntStream.range(0, 120)
-                .map(step -> 10 * step)
-                .filter(ReplicatedGroupTest::sticksIfAVoterIsLostAt)
-                .boxed()
-                .toList();
-        assertThat(stuckAtMillis).hasSizeLessThanOrEqualTo(1);
-    }
-
-    private static boolean sticksIfAVoterIsLostAt(int millis) {
-        TestGroups moving = new TestGroups(1, 4);
-        TestNode leader = moving.found(GROUP, 3);
-        moving.awaitSettled(GROUP);
-        leader.group(GROUP).setVoters(TestGroups.refs(List.of(leader, moving.nodes.get(1), moving.nodes.get(3))));
-        moving.world.runFor(Duration.ofMillis(millis));
-        moving.nodes.get(1).wipe();
-        moving.world.runFor(Duration.ofSeconds(5));
-        return moving.leader(GROUP).isEmpty();
-    }
-
-    @Test
     void oneSnapshotIsEnoughEvenIfTheLogTurnsOverMeanwhile() {
         groups.found(GROUP, 3);
         nodes.forEach(node -> node.store.chunkTime = Duration.ofSeconds(1));
@@ -231,7 +209,7 @@ class ReplicatedGroupTest {
                 () -> nodes.stream().allMatch(node -> node.host.groups().isEmpty()));
         world.runFor(Duration.ofSeconds(1));
         leader.restart();
-        groups.create(leader, GROUP, nodes.subList(0, 3), true);
+        groups.create(leader, GROUP, nodes.subList(0, 3));
         assertThat(leader.host.groups()).isEmpty();
         assertThat(leader.store.state(GROUP)).isEmpty();
     }

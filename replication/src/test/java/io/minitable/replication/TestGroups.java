@@ -45,19 +45,18 @@ final class TestGroups {
     /** Founds a group on the first nodes, and waits for its leader. */
     TestNode found(long groupId, int voterCount) {
         List<TestNode> founders = nodes.subList(0, voterCount);
-        founders.forEach(node -> create(node, groupId, founders, true));
+        founders.forEach(node -> create(node, groupId, founders));
         return awaitLeader(groupId);
     }
 
-    void create(TestNode node, long groupId, List<TestNode> founders, boolean firstLife) {
+    void create(TestNode node, long groupId, List<TestNode> founders) {
         Ledger.State empty = new Ledger.State(0, 0, groupId << 32, (groupId + 1) << 32);
         var _ = node.host.create(
                 groupId,
                 node.store.add(
                         groupId,
                         empty,
-                        GroupMembers.newBuilder().addAllVoters(refs(founders)).build()),
-                firstLife);
+                        GroupMembers.newBuilder().addAllVoters(refs(founders)).build()));
     }
 
     static List<NodeRef> refs(List<TestNode> nodes) {

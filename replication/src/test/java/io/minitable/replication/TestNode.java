@@ -2,10 +2,12 @@ package io.minitable.replication;
 
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
+import io.minitable.replication.disk.Bookmark;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.util.Map;
+import java.util.Optional;
 
 /** One node through its lives. */
 final class TestNode {
@@ -36,6 +38,13 @@ final class TestNode {
         disk.crash(world.random());
     }
 
+    /** Ends the process on a machine that keeps running. */
+    void kill() {
+        Optional<Bookmark> bookmark = disk.bookmark();
+        crash();
+        bookmark.ifPresent(disk::setBookmark);
+    }
+
     void stopCleanly() {
         world.await(host.shutDown());
         crash();
@@ -54,10 +63,12 @@ final class TestNode {
         return new Backup(self, disk.copy(), store.flushed);
     }
 
-    /** Starts again from an old copy of the disk. */
+    /** Starts again from an old copy of the disk, on a machine that has kept running unless it had crashed. */
     void restore(Backup backup) {
-        crash();
+        kill();
+        Optional<Bookmark> bookmark = disk.bookmark();
         disk = backup.disk().copy();
+        bookmark.ifPresent(disk::setBookmark);
         boot(world.start(backup.self(), settings), backup.flushed());
     }
 
@@ -83,5 +94,6 @@ final class TestNode {
         self = started.self();
         store = new LedgerStore(started, history, flushed);
         host = ReplicationHost.start(started, "test", disk, store);
+        host.expectNewGroupsFrom(history.nextGroupId);
     }
 }

@@ -78,7 +78,7 @@ public final class TabletRole implements Role {
         new WriteService(environment, cluster.clock(), replicas, loads, this::isDiskFull, settings.pendingWriteBytes())
                 .serve();
         new ReadService(environment, replicas).serve();
-        new AdminService(environment, replicas, host, bootId).serve();
+        new AdminService(environment, replicas, host).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);

@@ -52,6 +52,23 @@ class ForgetfulDisksTest {
         }
     }
 
+    @Test
+    void aClusterThatWasKilledStartsAgainThoughAControllerAndATabletServerHaveLostTheirFolders(@TempDir Path history)
+            throws Exception {
+        try (LoadedCluster loaded = new LoadedCluster(3, Map.of(), history)) {
+            TestCluster cluster = loaded.cluster;
+            loaded.awaitRepaired();
+            for (RoleName role : RoleName.values()) {
+                cluster.nodes(role).forEach(cluster::kill);
+            }
+            for (LocalNode node : List.of(cluster.node("controller-1"), cluster.node("tablet-1"))) {
+                TestCluster.deleteTree(node.dataDir());
+            }
+            rejoin(loaded);
+            loaded.assertPromisesKept();
+        }
+    }
+
     private static List<LocalNode> victims(TestCluster cluster, int index) {
         return Arrays.stream(RoleName.values())
                 .map(role -> cluster.nodes(role).get(index))

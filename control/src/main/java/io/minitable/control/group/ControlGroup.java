@@ -13,6 +13,7 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
+import io.minitable.replication.consensus.Members;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.heap.HeapState;
 import io.minitable.replication.heap.HeapStore;
@@ -77,7 +78,7 @@ public final class ControlGroup {
     }
 
     private void found(List<NodeRef> founders) {
-        var _ = host.create(GROUP_ID, store.create(GROUP_ID, founders), false);
+        var _ = host.create(GROUP_ID, store.create(GROUP_ID, founders));
     }
 
     /** It names this node and its members' index, so a setting that is left in place, or given to all, forces once. */
@@ -127,7 +128,8 @@ public final class ControlGroup {
                 wanted.put(member.node().getAddress(), member.node());
             }
         }
-        if (wanted.size() == probes.addresses().size() && !voters.containsAll(wanted.values())) {
+        boolean settled = Members.all(group.members()).size() == wanted.size() && voters.containsAll(wanted.values());
+        if (wanted.size() == probes.addresses().size() && !settled) {
             group.setVoters(List.copyOf(wanted.values()));
         }
     }

@@ -154,7 +154,7 @@ public final class Leader {
         if (!report.getFull() || report.getFirstNewId() != 0) {
             return CompletableFuture.completedFuture(response);
         }
-        // Later leaders will rely on it, so it must not come from one that was deposed.
+        // The server will vote on the strength of it, so it must not come from one that was deposed.
         return term.log()
                 .barrier()
                 .thenApply(_ -> response.toBuilder()

@@ -94,7 +94,7 @@ final class Listings {
             return "starting";
         } else if (tablets.leader(tablet).isEmpty()) {
             return "unavailable";
-        } else if (tablets.status(tablet.getTabletId()).move != null || tablet.getLearnersCount() > 0) {
+        } else if (tablets.status(tablet.getTabletId()).move != null || TabletChanges.isHalfMoved(tablet)) {
             return "moving";
         }
         boolean whole = tablet.getVotersCount() >= term.settings().tabletReplicas()

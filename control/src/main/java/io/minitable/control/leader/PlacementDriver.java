@@ -91,8 +91,8 @@ final class PlacementDriver {
                     status.hotFor(policy, term.nowNanos()),
                     table.tablets().size(),
                     picture.servers.size());
-            if (tablet.getLearnersCount() > 0 && isIdle(tablet)) {
-                changes.settleLearners(tablet);
+            if (TabletChanges.isHalfMoved(tablet) && isIdle(tablet)) {
+                changes.settle(tablet);
             } else if (verdict != SplitPolicy.Verdict.KEEP && splits < MAX_SPLITS_PER_PASS && isIdle(tablet)) {
                 splits += split(tablet, status.report(), verdict) ? 1 : 0;
             }
@@ -146,7 +146,7 @@ final class PlacementDriver {
             return;
         }
         for (Move move : plan.moves()) {
-            // A repair cannot wait for a healthy tablet. Any other move can, as it passes through two voters.
+            // A repair cannot wait for a healthy tablet. Any other move can.
             unchanged(move.tabletId(), before)
                     .filter(tablet -> move.reason() == Move.Reason.REPAIR
                             || move.reason() == Move.Reason.DRAIN

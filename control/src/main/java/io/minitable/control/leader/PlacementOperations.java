@@ -69,6 +69,9 @@ final class PlacementOperations {
         if (source < 0) {
             return afterSourceLeft(tablet, request, targetId);
         }
+        if (wanted.contains(targetId) && TabletChanges.hasSpareVoter(tablet)) {
+            return Operation.waiting(request.getFromNode() + " still votes");
+        }
         if (wanted.contains(targetId)) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
                     "node \"" + request.getToNode() + "\" already holds tablet " + tablet.getTabletId());

@@ -57,10 +57,9 @@ final class TableLifecycle {
         for (NodeRef voter : tablet.getVotersList()) {
             if (nodes.isUp(voter.getId())
                     && tablets.replica(voter.getId(), tabletId).isEmpty()) {
-                CreateTabletRequest request = CreateTabletRequest.newBuilder()
-                        .setTablet(tablet)
-                        .setBootId(tablets.bootIdBefore(tabletId, voter.getId()))
-                        .build();
+                CreateTabletRequest request =
+                        CreateTabletRequest.newBuilder().setTablet(tablet).build();
+
                 commands.send(voter, TabletAdminMethods.CREATE, request);
             }
         }

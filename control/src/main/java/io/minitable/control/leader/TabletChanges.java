@@ -13,8 +13,10 @@ import io.minitable.protocol.SplitTabletRequest;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TransferLeaderRequest;
+import io.minitable.replication.consensus.Members;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -109,12 +111,22 @@ final class TabletChanges {
         moving.remove(tabletId);
     }
 
+    /** Whether the members are those of a step in the middle of a move. */
+    static boolean isHalfMoved(TabletDescriptor tablet) {
+        return tablet.getLearnersCount() > 0 || hasSpareVoter(tablet);
+    }
+
+    static boolean hasSpareVoter(TabletDescriptor tablet) {
+        return tablet.getVotersCount() > Members.MAX_VOTERS;
+    }
+
     /** Finishes or undoes a move that was given up, or begun under another leader of the controllers. */
-    void settleLearners(TabletDescriptor tablet) {
+    void settle(TabletDescriptor tablet) {
         List<Long> wanted = Stream.concat(
                         NodeTracker.ids(tablet.getVotersList()).stream()
                                 .filter(id -> nodes.liveness(id) != Liveness.GONE),
                         NodeTracker.ids(tablet.getLearnersList()).stream().filter(nodes::isUp))
+                .sorted(Comparator.comparing(id -> !nodes.isUp(id)))
                 .limit(term.settings().tabletReplicas())
                 .toList();
         if (wanted.size() == term.settings().tabletReplicas()) {

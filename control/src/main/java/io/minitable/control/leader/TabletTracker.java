@@ -29,13 +29,8 @@ final class TabletTracker {
     private final Map<Long, TabletDescriptor> unrecorded = new LinkedHashMap<>();
     private boolean recording;
 
-    /**
-     * The replicas on one server.
-     *
-     * @param firstNewId ids from this one on were given out after the server's process had started
-     */
-    record Inventory(
-            NodeRef node, long bootId, long firstNewId, long sequence, Map<Long, TabletReplicaReport> replicas) {}
+    /** The replicas on one server. */
+    record Inventory(NodeRef node, long bootId, long sequence, Map<Long, TabletReplicaReport> replicas) {}
 
     TabletTracker(Term term, NodeTracker nodes) {
         this.term = term;
@@ -56,21 +51,11 @@ final class TabletTracker {
             return TabletServerReportResponse.newBuilder().setWantFull(true).build();
         }
         if (inventory == null || report.getFull()) {
-            long firstNewId = inventory != null && known
-                    ? inventory.firstNewId()
-                    : report.getFirstNewId() != 0
-                            ? report.getFirstNewId()
-                            : term.state().nextId();
             forget(nodeId);
-            inventory = new Inventory(
-                    report.getNode(), report.getBootId(), firstNewId, report.getSequence(), new LinkedHashMap<>());
+            inventory =
+                    new Inventory(report.getNode(), report.getBootId(), report.getSequence(), new LinkedHashMap<>());
         } else {
-            inventory = new Inventory(
-                    report.getNode(),
-                    report.getBootId(),
-                    inventory.firstNewId(),
-                    report.getSequence(),
-                    inventory.replicas());
+            inventory = new Inventory(report.getNode(), report.getBootId(), report.getSequence(), inventory.replicas());
         }
         inventories.put(nodeId, inventory);
         for (long tabletId : report.getDeletedTabletIdsList()) {
@@ -154,12 +139,6 @@ final class TabletTracker {
     Optional<TabletReplicaReport> replica(long nodeId, long tabletId) {
         return Optional.ofNullable(inventories.get(nodeId))
                 .map(inventory -> inventory.replicas().get(tabletId));
-    }
-
-    /** The boot id that proves to a server that it cannot have voted for this tablet in an earlier life, or 0. */
-    long bootIdBefore(long tabletId, long nodeId) {
-        Inventory inventory = inventories.get(nodeId);
-        return inventory != null && tabletId >= inventory.firstNewId() ? inventory.bootId() : 0;
     }
 
     /** The last leader to report, unless it or most voters are silent, or it has since said that it knows no leader. */

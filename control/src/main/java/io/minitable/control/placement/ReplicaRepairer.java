@@ -93,7 +93,7 @@ public final class ReplicaRepairer {
                 .flatMap(crowded -> replace(tablet, crowded, Move.Reason.SPREAD));
     }
 
-    /** A move passes through two voters, so it starts only while the two that stay are up. */
+    /** A move ends only while the two voters that stay are up, so it does not start otherwise. */
     private Optional<Move> replace(Tablet tablet, Holder leaving, Move.Reason reason) {
         List<Holder> kept = layout.holdersOf(tablet);
         kept.remove(leaving);

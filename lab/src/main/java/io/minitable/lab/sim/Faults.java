@@ -13,15 +13,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Random faults, within what the system promises to survive without an operator. Of the nodes that vote, one at a time
- * may forget what its disk held, and while one is lost for good the others do not restart.
+ * may forget what its disk held. One may be lost for good at any moment, except while another is starting again.
  */
 final class Faults {
     private static final Duration RECOVERY = Duration.ofSeconds(40);
@@ -32,6 +34,7 @@ final class Faults {
     private final RandomGenerator random;
     private final Map<String, SimulatedNode.Backup> backups = new HashMap<>();
     private final List<Kind> kinds;
+    private final WorstInstants instants;
 
     /** The roles in which a disk has forgotten, and may not have caught up yet. */
     private final Set<NodeRole> forgetting = EnumSet.noneOf(NodeRole.class);
@@ -39,8 +42,12 @@ final class Faults {
     /** The roles that have lost a node for good, and may not have replaced it yet. */
     private final Set<NodeRole> bereaved = EnumSet.noneOf(NodeRole.class);
 
+    /** The roles in which a node has stopped, and may not have heard from all its peers since. */
+    private final Set<NodeRole> restarting = EnumSet.noneOf(NodeRole.class);
+
     private enum Kind {
         CRASH,
+        KILL,
         STOP,
         RESTART,
         POWER_CUT,
@@ -58,6 +65,9 @@ final class Faults {
         ROLL_BACK,
         FORGET_A_QUORUM,
         WIPE,
+        WIPE_DURING_A_MOVE,
+        WIPE_BESIDE_AN_ABSENT_FOUNDER,
+        KILL_ALL_AND_WIPE,
         CORRUPT
     }
 
@@ -67,6 +77,7 @@ final class Faults {
         this.world = cluster.world();
         this.network = world.network();
         this.random = world.random();
+        this.instants = new WorstInstants(cluster);
         this.kinds = Stream.of(Kind.values())
                 .filter(kind -> kind == Kind.RESTART || cluster.world().random().nextInt(3) > 0)
                 .toList();
@@ -84,6 +95,7 @@ final class Faults {
         Kind kind = any(kinds, random);
         switch (kind) {
             case CRASH -> stop(List.of(node), SimulatedNode::crash);
+            case KILL -> stop(List.of(node), SimulatedNode::kill);
             case STOP -> stop(List.of(node), SimulatedNode::stop);
             case RESTART -> stop(List.of(node), SimulatedNode::restart);
             case POWER_CUT ->
@@ -115,7 +127,10 @@ final class Faults {
             case FLUSH -> flushAndBackUp();
             case ROLL_BACK -> rollBack(node);
             case FORGET_A_QUORUM -> forgetAQuorum(random.nextInt(3) == 0 ? NodeRole.CONTROLLER : NodeRole.TABLET);
-            case WIPE -> wipe(node);
+            case WIPE -> lose(node.role(), () -> Optional.of(node));
+            case WIPE_DURING_A_MOVE -> lose(NodeRole.TABLET, instants::duringAMove);
+            case WIPE_BESIDE_AN_ABSENT_FOUNDER -> lose(NodeRole.TABLET, instants::besideAnAbsentFounder);
+            case KILL_ALL_AND_WIPE -> killAllAndWipe(node);
             case CORRUPT -> corrupt(node);
         }
         return kind.name().toLowerCase(Locale.ROOT) + " " + node.name();
@@ -124,6 +139,7 @@ final class Faults {
     private void stop(List<SimulatedNode> nodes, Consumer<SimulatedNode> how) {
         if (nodes.stream().noneMatch(node -> bereaved.contains(node.role())) || recover()) {
             nodes.forEach(how);
+            nodes.forEach(node -> restarting.add(node.role()));
         }
     }
 
@@ -187,28 +203,49 @@ final class Faults {
         node.revive();
     }
 
-    /** A node that is lost while its group has only two voters, or a replica that waits to hear from it, needs an operator. */
-    private void wipe(SimulatedNode node) {
-        if (votes(node) && !recover()) {
-            return;
+    /** A replica that has restarted, and waits to hear from a node that is lost, needs an operator. */
+    private void lose(NodeRole role, Supplier<Optional<SimulatedNode>> victim) {
+        if (!votes(role) || !(forgetting.contains(role) || restarting.contains(role)) || recover()) {
+            victim.get().ifPresent(this::wipe);
         }
+    }
+
+    /** A tablet that is being made or split at that instant would need an operator, so the cluster is at rest. */
+    private void killAllAndWipe(SimulatedNode node) {
+        double decisions = decisions();
+        if (recover() && decisions() == decisions) {
+            cluster.nodes().forEach(SimulatedNode::kill);
+            wipe(node);
+            restarting.addAll(List.of(NodeRole.CONTROLLER, NodeRole.TABLET));
+            cluster.heal();
+        }
+    }
+
+    private double decisions() {
+        return cluster.counts().entrySet().stream()
+                .filter(count -> count.getKey().startsWith("minitable.control.decisions split"))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
+    }
+
+    private void wipe(SimulatedNode node) {
         node.wipe();
         backups.put(node.name(), node.backUp());
-        if (votes(node)) {
+        if (votes(node.role())) {
             forgetting.add(node.role());
             bereaved.add(node.role());
         }
     }
 
     private boolean mayForget(SimulatedNode node) {
-        if (!votes(node)) {
+        if (!votes(node.role())) {
             return true;
         }
         return (!forgetting.contains(node.role()) || recover()) && forgetting.add(node.role());
     }
 
-    private static boolean votes(SimulatedNode node) {
-        return node.role() == NodeRole.TABLET || node.role() == NodeRole.CONTROLLER;
+    private static boolean votes(NodeRole role) {
+        return role == NodeRole.TABLET || role == NodeRole.CONTROLLER;
     }
 
     /** Heals, and waits for a while in which every group is whole. */
@@ -223,6 +260,7 @@ final class Faults {
         if (recovered) {
             forgetting.clear();
             bereaved.clear();
+            restarting.clear();
         }
         return recovered;
     }

@@ -7,6 +7,7 @@ import io.minitable.control.agent.ClusterIdStore;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
+import io.minitable.replication.disk.Bookmark;
 import io.minitable.rpc.Role;
 import io.minitable.sample.replica.SampleServer;
 import io.minitable.simulation.VirtualProcess;
@@ -14,6 +15,7 @@ import io.minitable.tablet.TabletRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -100,6 +102,13 @@ public final class SimulatedNode {
         }
     }
 
+    /** Ends the process on a machine that keeps running. Unsynced writes are lost all the same. */
+    public void kill() {
+        Optional<Bookmark> bookmark = disks.log().bookmark();
+        crash();
+        bookmark.ifPresent(disks.log()::setBookmark);
+    }
+
     /** Shuts the node down as a signal would, which takes virtual time. */
     public void stop() {
         if (isRunning()) {
@@ -137,10 +146,12 @@ public final class SimulatedNode {
         return new Backup(process().self(), disks.afterPowerLoss(cluster.world().random()));
     }
 
-    /** Starts again from an old copy of the disks. */
+    /** Starts again from an old copy of the disks, on a machine that has kept running unless it had crashed. */
     public void restore(Backup backup) {
+        Optional<Bookmark> bookmark = disks.log().bookmark();
         crash();
         disks = backup.disks().afterPowerLoss(cluster.world().random());
+        bookmark.ifPresent(disks.log()::setBookmark);
         begin(cluster.world().start(backup.identity(), cluster.settings()));
     }
 

@@ -125,8 +125,8 @@ public final class Simulation {
         choices.put("controller.balance", List.of("on", "off"));
         choices.put("controller.split_bytes", List.of("1kb", "512mb", "512mb"));
         choices.put("controller.shard_rows", List.of("20", "20000000"));
-        // Ticks are most of a run's events, so a longer one buys more seeds.
-        Map<String, String> settings = new TreeMap<>(Map.of("tablet.tick", "100ms"));
+        choices.put("tablet.tick", List.of("50ms", "50ms", "100ms"));
+        Map<String, String> settings = new TreeMap<>();
         choices.forEach((name, values) -> settings.put(name, Faults.any(values, random)));
         return settings;
     }

@@ -14,6 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the source that random runs meet only by chance, each with the whole system around it. */
 class SourceScenarioTest {
@@ -113,14 +115,39 @@ class SourceScenarioTest {
         assertThat(writesDuring(Duration.ofSeconds(2))).isPositive();
     }
 
-    @Test
-    void aStoppedClusterStartsAgainThoughAControllerAndATabletServerHaveLostTheirDisks() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStoppedClusterStartsAgainThoughAControllerAndATabletServerHaveLostTheirDisks(boolean cleanly) {
         List<SimulatedNode> emptied = List.of(cluster.node("c1"), leader());
-        cluster.nodes().forEach(SimulatedNode::stop);
+        cluster.nodes().forEach(cleanly ? SimulatedNode::stop : SimulatedNode::kill);
         emptied.forEach(SimulatedNode::wipe);
         cluster.heal();
         cluster.await("the repair", () -> Simulation.isWhole(cluster));
         assertThat(writesDuring(Duration.ofSeconds(1))).isPositive();
+    }
+
+    @Test
+    void aDiskMayBeLostAtThePromotionThatEndsAMove() {
+        WorstInstants instants = new WorstInstants(cluster);
+        for (int round = 0; round < 8; round++) {
+            instants.duringAMove().orElseThrow().wipe();
+            cluster.await("the repair", () -> Simulation.isWhole(cluster));
+        }
+    }
+
+    @Test
+    void aDiskMayBeLostBeforeAnotherServerHasHeardOfTheTablet() {
+        cluster.nodes(NodeRole.TABLET).stream()
+                .filter(node -> !replicas().contains(node))
+                .forEach(spare -> world.await(cluster.control().drainNode(spare.name())));
+        List<SimulatedNode> founders = replicas();
+        world.network().isolate(founders.getFirst().name());
+        world.await(cluster.control().createTable("other", Workload.SCHEMA, List.of(), List.of()));
+        founders.getLast().wipe();
+        cluster.heal();
+        cluster.await("the repair", () -> Simulation.isWhole(cluster));
+        assertThat(founders.getFirst().counts().get("minitable.replication.events joined_as_new tablet"))
+                .isPositive();
     }
 
     @Test

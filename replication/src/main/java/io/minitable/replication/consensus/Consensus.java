@@ -149,7 +149,7 @@ public final class Consensus {
 
     /** Appends a change of one member as the leader, once an entry of its term and all earlier changes are committed. */
     public void changeMembers(GroupMembers members) {
-        checkState(members.getVotersCount() <= Members.MAX_VOTERS, "too many voters: %s", members);
+        checkState(members.getVotersCount() <= Members.MAX_VOTERS + 1, "too many voters: %s", members);
         run(() -> checkState(
                 !node.replicate(new Model.MembersChange(members)).isCompletedExceptionally(),
                 "MicroRaft refused new members"));

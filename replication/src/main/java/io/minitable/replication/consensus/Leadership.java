@@ -24,7 +24,6 @@ public final class Leadership {
     private static final int HEARTBEAT_TICKS = 3;
     private static final int SILENCE_TICKS = 12;
     private static final int TRANSFER_TICKS = 20;
-    private static final long JUST_NOW_NANOS = 2_000_000;
 
     private final Surroundings surroundings;
     private final Ticker ticker;
@@ -66,13 +65,6 @@ public final class Leadership {
     public boolean isAcknowledging(NodeRef member) {
         return member.getId() == surroundings.selfId()
                 || ticker.since(follower(member.getId()).matchedTick) < SILENCE_TICKS;
-    }
-
-    /** Whether a member's latest acknowledgement has only just arrived. */
-    public boolean hasJustAcknowledged(NodeRef member) {
-        return isAcknowledging(member)
-                && surroundings.environment().loop().nanoTime() - follower(member.getId()).matchedNanos
-                        < JUST_NOW_NANOS;
     }
 
     /** Whether half of the voters have long been silent. MicroRaft would count a learner's answers in their place. */
@@ -183,7 +175,7 @@ public final class Leadership {
                     log.groupId());
             count.run();
             follower.matchedTick = ticker.now();
-            follower.matchedNanos = surroundings.environment().loop().nanoTime();
+
             follower.matchedIndex = progress.matchIndex();
             continueTransfer();
         } else if (!stepBack(progress, reply)) {
@@ -288,7 +280,7 @@ public final class Leadership {
         long sentTick;
         long heardTick;
         long matchedTick;
-        long matchedNanos;
+
         long matchedIndex;
         long appliedIndex;
         long readSequence;

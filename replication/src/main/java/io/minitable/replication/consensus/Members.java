@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** Questions about a group's members. Nodes are the same if their ids are. */
 public final class Members {
-    /** Four voters would commit on two acknowledgements in MicroRaft, and five are reached only through four. */
+    /** The most voters of a group at rest. A move passes through one more. */
     public static final int MAX_VOTERS = 3;
 
     private Members() {}

@@ -33,6 +33,9 @@ final class Model {
 
     static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
+    /** MicroRaft would commit on two of four voters. With a fifth that never answers, it needs three of the four. */
+    private static final NodeRef ABSENT_VOTER = NodeRef.newBuilder().setId(-1).build();
+
     private Model() {}
 
     static RestoredRaftState restored(GroupLog log, long selfId) {
@@ -206,9 +209,15 @@ final class Model {
     private static RaftGroupMembersView view(long index, GroupMembers members) {
         return FACTORY.createRaftGroupMembersViewBuilder()
                 .setLogIndex(index)
-                .setMembers(endpoints(Members.all(members)))
-                .setVotingMembers(endpoints(members.getVotersList()))
+                .setMembers(endpoints(Members.all(padded(members))))
+                .setVotingMembers(endpoints(padded(members).getVotersList()))
                 .build();
+    }
+
+    private static GroupMembers padded(GroupMembers members) {
+        return members.getVotersCount() > Members.MAX_VOTERS
+                ? members.toBuilder().addVoters(ABSENT_VOTER).build()
+                : members;
     }
 
     private static List<RaftEndpoint> endpoints(List<NodeRef> nodes) {
@@ -228,12 +237,12 @@ final class Model {
     record MembersChange(GroupMembers members) implements UpdateRaftGroupMembersOp {
         @Override
         public Collection<RaftEndpoint> getMembers() {
-            return endpoints(Members.all(members));
+            return endpoints(Members.all(padded(members)));
         }
 
         @Override
         public Collection<RaftEndpoint> getVotingMembers() {
-            return endpoints(members.getVotersList());
+            return endpoints(padded(members).getVotersList());
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.minitable.replication.disk;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A folder of files. Calls block, so they belong on workers. A failure
@@ -34,6 +35,15 @@ public interface Disk extends AutoCloseable {
 
     /** Deletes a file, durably, if it exists. */
     void delete(String name);
+
+    /** Leaves a bookmark in the machine's memory, if it has a place for one. It is no part of the folder or its copies. */
+    void setBookmark(Bookmark bookmark);
+
+    /** The last bookmark. It outlives a process that is killed, but not the machine's power. */
+    Optional<Bookmark> bookmark();
+
+    /** Frees the bookmark's memory, once the log has ended. */
+    void removeBookmark();
 
     /** The space that is left. */
     long freeBytes();

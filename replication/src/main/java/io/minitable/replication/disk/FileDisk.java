@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -22,12 +23,14 @@ public final class FileDisk implements Disk {
     private static final String UNFINISHED = ".unfinished";
 
     private final Path folder;
+    private final BookmarkFile bookmarkFile;
     private final Map<String, FileChannel> channels = new ConcurrentHashMap<>();
     private final Set<String> linked = ConcurrentHashMap.newKeySet();
 
     /** Creates the folder if need be. */
     public FileDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
+        this.bookmarkFile = new BookmarkFile(this.folder);
         run(() -> {
             Files.createDirectories(this.folder);
             syncFolder(requireNonNull(this.folder.getParent()));
@@ -119,6 +122,21 @@ public final class FileDisk implements Disk {
             Files.deleteIfExists(folder.resolve(name));
             syncFolder(folder);
         });
+    }
+
+    @Override
+    public void setBookmark(Bookmark bookmark) {
+        run(() -> bookmarkFile.write(bookmark));
+    }
+
+    @Override
+    public Optional<Bookmark> bookmark() {
+        return call(bookmarkFile::read);
+    }
+
+    @Override
+    public void removeBookmark() {
+        run(bookmarkFile::delete);
     }
 
     @Override

@@ -9,16 +9,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A disk for simulations: it loses what was not synced, can be copied, and can be damaged. */
 public final class MemoryDisk implements Disk {
     private final Map<String, Content> files = new TreeMap<>();
     private long freeBytes = Long.MAX_VALUE;
+    private @Nullable Bookmark bookmark;
 
     /** Cuts the power: each file keeps its unsynced writes up to a random point, and the last of them is torn. */
     public synchronized void crash(RandomGenerator random) {
+        bookmark = null;
         for (Content file : files.values()) {
             int kept = random.nextInt(file.unsynced.size() + 1);
             for (int write = file.unsynced.size() - 1; write >= kept; write--) {
@@ -29,7 +33,7 @@ public final class MemoryDisk implements Disk {
         }
     }
 
-    /** An independent disk with the same content. */
+    /** An independent disk with the same files, and no bookmark. */
     public synchronized MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk();
         files.forEach((name, file) -> {
@@ -109,6 +113,21 @@ public final class MemoryDisk implements Disk {
     @Override
     public synchronized void delete(String name) {
         files.remove(name);
+    }
+
+    @Override
+    public synchronized void setBookmark(Bookmark newBookmark) {
+        bookmark = newBookmark;
+    }
+
+    @Override
+    public synchronized Optional<Bookmark> bookmark() {
+        return Optional.ofNullable(bookmark);
+    }
+
+    @Override
+    public synchronized void removeBookmark() {
+        bookmark = null;
     }
 
     @Override

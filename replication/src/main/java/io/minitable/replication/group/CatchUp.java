@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,7 @@ final class CatchUp<R> {
         this.surroundings = host.surroundings;
         this.ticker = surroundings.ticker();
         this.nonce = surroundings.environment().random().nextLong();
-        this.lives = new Lives(log);
+        this.lives = new Lives(log, surroundings, nonce);
         this.ledTick = ticker.now();
         // A blank replica is often a split's child that is about to be made here.
         this.nextInquiryTick = log.isBlank() ? ticker.now() + 2 : 0;
@@ -105,23 +106,53 @@ final class CatchUp<R> {
     }
 
     /**
-     * The nodes that could have counted on an earlier life of this replica, and have not reported. While a change of
-     * members is open, either set may have gone on; and a learner beside fewer than three voters may have been promoted.
+     * The nodes that could have counted on an earlier life of this replica, and whose log it is not known to have. While a
+     * change of members is open, either set may have gone on; and a learner may have been promoted.
      */
     List<NodeRef> waitingFor() {
-        Map<Long, NodeRef> silent = new LinkedHashMap<>();
-        for (GroupMembers members : List.of(log.committedMembers(), log.effectiveMembers())) {
-            for (NodeRef node :
-                    members.getVotersCount() < Members.MAX_VOTERS ? Members.all(members) : members.getVotersList()) {
-                if (node.getId() != surroundings.selfId() && !peers.containsKey(node.getId())) {
-                    silent.put(node.getId(), node);
-                }
-            }
+        List<NodeRef> missing = unheard();
+        return excuse(missing).isPresent() ? List.of() : missing;
+    }
+
+    private List<NodeRef> unheard() {
+        Map<Long, NodeRef> missing = members(Stream.of(log.committedMembers(), log.effectiveMembers()));
+        peers.values().stream()
+                .filter(peer -> !peer.bar().isAfter(log.end())
+                        && lives.isWitnessedBy(peer.node().getId()))
+                .forEach(peer -> missing.remove(peer.node().getId()));
+        return List.copyOf(missing.values());
+    }
+
+    /** Why the replica may join without these nodes, if it may. */
+    private Optional<Event> excuse(List<NodeRef> missing) {
+        List<GroupMembers> both = List.of(log.committedMembers(), log.effectiveMembers());
+        if (missing.isEmpty() || !both.stream().allMatch(members -> Members.isMember(members, surroundings.selfId()))) {
+            return Optional.empty();
+        } else if (replica.isFirstLife()) {
+            return Optional.of(Event.JOINED_AS_NEW);
+        } else if (missing.size() > 1) {
+            return Optional.empty();
+        } else if (both.stream().allMatch(this::isLearnerBesideThree)) {
+            return Optional.of(Event.JOINED_AS_LEARNER);
         }
-        if (silent.size() == 1 && lives.isVouchedFor()) {
-            silent.values().removeIf(surroundings.outbox()::isReplaced);
-        }
-        return List.copyOf(silent.values());
+        return Optional.of(Event.JOINED_AS_VOUCHED_FOR)
+                .filter(_ -> lives.isVouchedFor() && surroundings.outbox().isReplaced(missing.getFirst()));
+    }
+
+    /**
+     * Any two of three voters would know of a promotion that was committed. One that was not made four voters, whose
+     * majorities share a node besides this one.
+     */
+    private boolean isLearnerBesideThree(GroupMembers members) {
+        return members.getVotersCount() == Members.MAX_VOTERS && !Members.isVoter(members, surroundings.selfId());
+    }
+
+    /** The other nodes that any of these name. */
+    private Map<Long, NodeRef> members(Stream<GroupMembers> sets) {
+        Map<Long, NodeRef> nodes = new LinkedHashMap<>();
+        sets.flatMap(members -> Members.all(members).stream()).forEach(node -> nodes.put(node.getId(), node));
+        nodes.remove(surroundings.selfId());
+        return nodes;
     }
 
     /** Takes note of an append or a ballot. */
@@ -179,25 +210,23 @@ final class CatchUp<R> {
             if (log.matches(end.index(), end.term())) {
                 log.commit(report.getCommitIndex());
             }
-            lives.learn(report.getWitnessed(), sender.getId());
+            if (lives.learn(report.getWitnessed(), sender.getId())) {
+                inquireSoon();
+            }
         }
         step();
     }
 
     private void inquire() {
-        Map<Long, NodeRef> targets = new LinkedHashMap<>();
-        Stream.of(log.committedMembers(), log.effectiveMembers(), newestMembers)
-                .flatMap(members -> Members.all(members).stream())
-                .forEach(node -> targets.put(node.getId(), node));
+        Map<Long, NodeRef> targets = members(Stream.of(log.committedMembers(), log.effectiveMembers(), newestMembers));
         if (contact != null) {
             targets.put(contact.getId(), contact);
         }
-        targets.remove(surroundings.selfId());
         GroupMessage inquiry = GroupMessage.newBuilder()
                 .setGroupId(log.groupId())
                 .setInquiry(GroupMessage.Inquiry.newBuilder()
                         .setNonce(nonce)
-                        .setLife(replica.hasJoined() ? 0 : lives.announced())
+                        .setLife(replica.hasJoined() ? 0 : lives.life())
                         .setAppliedIndex(replica.appliedIndex()))
                 .build();
         targets.values().forEach(target -> surroundings.outbox().send(target, inquiry));
@@ -208,6 +237,7 @@ final class CatchUp<R> {
             return;
         }
         if (!replica.hasJoined() && mayJoin()) {
+            excuse(unheard()).ifPresent(host::count);
             replica.rejoin();
         } else if (needsSnapshot()) {
             long neededIndex = Math.max(1, Math.max(missingIndex, log.baseIndex()));
@@ -229,13 +259,7 @@ final class CatchUp<R> {
     private boolean mayJoin() {
         return !log.isBlank()
                 && waitingFor().isEmpty()
-                && log.effectiveMembers().getIndex() >= newestMembers.getIndex()
-                && peers.values().stream().noneMatch(peer -> peer.bar().isAfter(log.end()) && isMember(peer.node()));
-    }
-
-    private boolean isMember(NodeRef node) {
-        return Members.isMember(log.committedMembers(), node.getId())
-                || Members.isMember(log.effectiveMembers(), node.getId());
+                && log.effectiveMembers().getIndex() >= newestMembers.getIndex();
     }
 
     private Stream<Peer> fresh() {

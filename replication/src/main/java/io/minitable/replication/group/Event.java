@@ -4,6 +4,12 @@ package io.minitable.replication.group;
 enum Event {
     ELECTED,
     REJOINED,
+    /** Joined without hearing from every member, since the group is younger than the process. */
+    JOINED_AS_NEW,
+    /** Joined without one of three voters, since it is only a learner. */
+    JOINED_AS_LEARNER,
+    /** Joined without a member whose disk was emptied, since its own is shown to be no old copy. */
+    JOINED_AS_VOUCHED_FOR,
     MEMBERS_CHANGED,
     REMOVED,
     FORCED,

@@ -66,6 +66,7 @@ public final class Host<R> implements ReplicationHost<R> {
     private final Sources sources;
     private final Trimmer<R> trimmer;
     private final Duration tickInterval;
+    private long firstNewGroupId = Long.MAX_VALUE;
     private int incomingSnapshots;
     private boolean closed;
 
@@ -139,14 +140,19 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
-    public CompletableFuture<Void> create(long groupId, StateMachine<R> machine, boolean firstLife) {
+    public CompletableFuture<Void> create(long groupId, StateMachine<R> machine) {
         List<NodeRef> voters = machine.founders().orElseThrow().getVotersList();
         checkArgument(!voters.isEmpty() && voters.size() <= Members.MAX_VOTERS, "a group has 1 to 3 voters");
         Replica<R> replica = adopt(groupId);
         if (replica == null) {
             return Futures.done();
         }
-        return replica.create(machine, firstLife, voters.getFirst().getId() == surroundings.selfId());
+        return replica.create(machine, voters.getFirst().getId() == surroundings.selfId());
+    }
+
+    @Override
+    public void expectNewGroupsFrom(long groupId) {
+        firstNewGroupId = groupId;
     }
 
     @Override
@@ -201,7 +207,7 @@ public final class Host<R> implements ReplicationHost<R> {
                 .toList();
         replicas.clear();
         sources.close();
-        return Futures.all(stopped).thenRun(surroundings.sharedLog()::close);
+        return Futures.all(stopped).thenCompose(_ -> surroundings.sharedLog().close());
     }
 
     /** The replica for a machine that the store has just made, or null, with the machine destroyed, if it has left. */
@@ -215,6 +221,10 @@ public final class Host<R> implements ReplicationHost<R> {
             return null;
         }
         return replica(groupId);
+    }
+
+    boolean isNew(long groupId) {
+        return groupId >= firstNewGroupId;
     }
 
     /** Takes one of the few places for incoming snapshots, which {@link #endSnapshot} gives back. */

@@ -1,42 +1,53 @@
 package io.minitable.replication.group;
 
 import io.minitable.protocol.GroupLives;
+import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.replication.consensus.Members;
+import io.minitable.replication.consensus.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The one case in which a replica can show that its disk is not an old copy, and so need not wait for a voter whose disk
  * was emptied.
  *
- * <p>A clean stop proves that the disk holds all that its life promised. A later life among the same members would have
- * asked every other voter for a report, and each stores that before it answers. So if one of them knows of no later life,
- * there was none, unless that voter has forgotten too: and then all three have.
+ * <p>A life is <em>closed</em> if the disk holds all that it promised: it stopped cleanly, or it was killed and the machine
+ * still knows where its log ended. A later life would have asked the other members for a report, and each stores that
+ * before it answers. So if they know of no later life there was none, unless they have forgotten too.
  */
 final class Lives {
     private static final int MAX_WITNESSED = 8;
 
     private final GroupLog log;
-    private final long announced;
-    private long highest;
-    private boolean vouchedFor;
+    private final Surroundings surroundings;
+    private final long nonce;
+    /** The nodes that have stored this life under its present number. */
+    private final Set<Long> witnesses = new LinkedHashSet<>();
 
-    Lives(GroupLog log) {
+    private long life;
+
+    Lives(GroupLog log, Surroundings surroundings, long nonce) {
         this.log = log;
-        this.announced = log.lives().getClosedLife() + 1;
-        this.highest = announced;
+        this.surroundings = surroundings;
+        this.nonce = nonce;
+        if (!log.isBlank() && surroundings.sharedLog().holdsAllOf(log.lives().getOpenRun())) {
+            close();
+        }
+        this.life = log.lives().getOpenLife() + 1;
     }
 
-    /** Stores the life that an inquiry announces. One that is not newer than the last gets a number above that. */
+    /** Stores the life that an inquiry announces, unless it is not above the last: the inquiry may be a late one. */
     static GroupLives.Witnessed witness(GroupLog log, long nodeId, GroupMessage.Inquiry inquiry) {
         List<GroupLives.Witnessed> others = new ArrayList<>(log.lives().getOthersList());
         GroupLives.Witnessed last = others.stream()
                 .filter(other -> other.getNodeId() == nodeId)
                 .findAny()
                 .orElse(GroupLives.Witnessed.getDefaultInstance());
-        if (inquiry.getLife() == 0 || inquiry.getNonce() == last.getNonce()) {
+        if (inquiry.getLife() <= last.getLife()) {
             return last;
         }
         others.remove(last);
@@ -49,39 +60,73 @@ final class Lives {
         others.add(GroupLives.Witnessed.newBuilder()
                 .setNodeId(nodeId)
                 .setNonce(inquiry.getNonce())
-                .setLife(Math.max(inquiry.getLife(), last.getLife() + 1))
-                .setUnbroken(inquiry.getLife() > last.getLife())
+                .setLife(inquiry.getLife())
                 .build());
         log.setLives(log.lives().toBuilder().clearOthers().addAllOthers(others).build());
         return others.getLast();
     }
 
-    /** The number of this life, as far as its own disk can tell. */
-    long announced() {
-        return announced;
+    /** The number of this life, as far as is known. */
+    long life() {
+        return life;
     }
 
-    /** Takes what another node has stored of this life. */
-    void learn(GroupLives.Witnessed witnessed, long witnessId) {
-        highest = Math.max(highest, witnessed.getLife());
-        vouchedFor |= witnessed.getUnbroken() && Members.isVoter(log.effectiveMembers(), witnessId) && isAsClosed();
+    /** Takes what another node has stored. Says whether that was another life, so that this one has a new number. */
+    boolean learn(GroupLives.Witnessed witnessed, long witnessId) {
+        if (witnessed.getLife() < life) {
+            return false;
+        } else if (witnessed.getNonce() == nonce) {
+            witnesses.add(witnessId);
+            return false;
+        }
+        life = witnessed.getLife() + 1;
+        witnesses.clear();
+        return true;
     }
 
-    /** Whether the last life ended cleanly, among the present members, and another voter knows of none since. */
+    boolean isWitnessedBy(long nodeId) {
+        return witnesses.contains(nodeId);
+    }
+
+    /**
+     * Whether the last life is closed, and a voter that any later one must have asked knows of none. A learner may leave
+     * out one voter when it joins, so it needs two.
+     */
     boolean isVouchedFor() {
-        return vouchedFor && isAsClosed();
+        List<GroupMembers> history = membersSinceClosed();
+        long selfId = surroundings.selfId();
+        long vouchers = witnesses.stream()
+                .filter(id -> history.stream()
+                        .allMatch(members -> Members.isVoter(members, id) && Members.isMember(members, selfId)))
+                .count();
+        return life == log.lives().getClosedLife() + 1
+                && !history.isEmpty()
+                && vouchers >= (Members.isVoter(history.getLast(), selfId) ? 1 : 2);
     }
 
-    /** Marks the clean end of a life that had joined. */
+    /** Marks the life as having joined, before it promises anything. */
+    void open() {
+        log.setLives(log.lives().toBuilder()
+                .setOpenLife(life)
+                .setOpenRun(surroundings.sharedLog().run())
+                .build());
+    }
+
+    /** Marks that the log holds all that the last life to join has promised. */
     void close() {
         log.setLives(log.lives().toBuilder()
-                .setClosedLife(highest)
+                .setClosedLife(log.lives().getOpenLife())
                 .setClosedMembersIndex(log.committedMembers().getIndex())
                 .build());
     }
 
-    private boolean isAsClosed() {
-        return !log.isBlank()
-                && log.effectiveMembers().getIndex() == log.lives().getClosedMembersIndex();
+    /** Every set of members back to that of the last closed life, or none if the log does not reach it. */
+    private List<GroupMembers> membersSinceClosed() {
+        long closedIndex = log.lives().getClosedMembersIndex();
+        List<GroupMembers> history = new ArrayList<>(List.of(log.effectiveMembers()));
+        while (history.getLast().getIndex() > Math.max(closedIndex, log.baseIndex())) {
+            history.add(log.membersAt(history.getLast().getIndex() - 1));
+        }
+        return !log.isBlank() && history.getLast().getIndex() == closedIndex ? history : List.of();
     }
 }

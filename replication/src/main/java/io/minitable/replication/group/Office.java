@@ -3,6 +3,7 @@ package io.minitable.replication.group;
 import com.google.protobuf.ByteString;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.consensus.Consensus;
 import io.minitable.replication.consensus.Leadership;
@@ -77,6 +78,13 @@ final class Office<R> {
     void setVoters(List<NodeRef> wanted) {
         if (reconfiguration == null || !reconfiguration.aimsAt(wanted)) {
             reconfiguration = new Reconfiguration(surroundings, log, leadership, wanted);
+        }
+    }
+
+    void receive(NodeRef sender, GroupMessage.Report report) {
+        if (reconfiguration != null) {
+            reconfiguration.receive(sender, report);
+            onProgress();
         }
     }
 

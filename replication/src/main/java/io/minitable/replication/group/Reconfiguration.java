@@ -1,38 +1,46 @@
 package io.minitable.replication.group;
 
 import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.consensus.Leadership;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A leader's way to the voters that are wanted. A move adds a learner, lets it catch up, removes the old voter and only
- * then promotes the learner, so that there are never four voters.
+ * A leader's way to the voters that are wanted. A move adds a learner, lets it catch up, promotes it and only then
+ * removes the old voter, so that at every step the group can lose any one node.
  */
 final class Reconfiguration {
     private static final int CAUGHT_UP_TICKS = 10;
+    private static final int INQUIRY_TICKS = 4;
 
     private final Surroundings surroundings;
     private final GroupLog log;
     private final Leadership leadership;
     private final List<NodeRef> wanted;
+    private final long nonce;
+    private final Set<Long> answered = new HashSet<>();
 
     /** A learner has caught up if it has applied what was committed a moment ago. */
     private long recentIndex;
 
     private long nextRecentIndex;
     private boolean reached;
+    private long nextInquiryTick;
 
     Reconfiguration(Surroundings surroundings, GroupLog log, Leadership leadership, List<NodeRef> wanted) {
         this.surroundings = surroundings;
         this.log = log;
         this.leadership = leadership;
         this.wanted = List.copyOf(wanted);
+        this.nonce = surroundings.environment().random().nextLong();
         this.recentIndex = log.commitIndex();
         this.nextRecentIndex = recentIndex;
     }
@@ -45,6 +53,12 @@ final class Reconfiguration {
         if (surroundings.ticker().now() % CAUGHT_UP_TICKS == 0) {
             recentIndex = nextRecentIndex;
             nextRecentIndex = log.commitIndex();
+        }
+    }
+
+    void receive(NodeRef sender, GroupMessage.Report report) {
+        if (report.getNonce() == nonce) {
+            answered.add(sender.getId());
         }
     }
 
@@ -62,43 +76,51 @@ final class Reconfiguration {
         if (stray.isPresent()) {
             return Optional.of(Members.without(members, stray.get()));
         }
+        if (members.getVotersCount() > Members.MAX_VOTERS) {
+            return removeVoter(members);
+        }
         if (members.getLearnersCount() > 0) {
-            return advance(members, members.getLearners(0));
+            return promote(members, members.getLearners(0));
         }
         Optional<NodeRef> missing = wanted.stream()
                 .filter(node -> !Members.isMember(members, node.getId()))
                 .findFirst();
         reached = missing.isEmpty() && members.getVotersCount() == wanted.size();
-        return missing.isPresent()
-                ? Optional.of(members.toBuilder().addLearners(missing.get()).build())
-                : removeVoter(members);
+        return missing.isPresent() ? add(members, missing.get()) : removeVoter(members);
     }
 
-    private Optional<GroupMembers> advance(GroupMembers members, NodeRef learner) {
-        if (leadership.appliedIndex(learner) < recentIndex) {
-            return Optional.empty();
+    /** Replicas that restart wait for every member, so a node is added only once it has answered. A late wish may name a dead one. */
+    private Optional<GroupMembers> add(GroupMembers members, NodeRef node) {
+        if (answered.contains(node.getId())) {
+            return Optional.of(members.toBuilder().addLearners(node).build());
         }
-        if (members.getVotersCount() == Members.MAX_VOTERS) {
-            return removeVoter(members);
+        if (surroundings.ticker().now() >= nextInquiryTick) {
+            nextInquiryTick = surroundings.ticker().now() + INQUIRY_TICKS;
+            GroupMessage.Builder inquiry = GroupMessage.newBuilder()
+                    .setGroupId(log.groupId())
+                    .setInquiry(GroupMessage.Inquiry.newBuilder().setNonce(nonce));
+            surroundings.outbox().send(node, inquiry.build());
         }
-        return leadership.isAcknowledging(learner)
+        return Optional.empty();
+    }
+
+    private Optional<GroupMembers> promote(GroupMembers members, NodeRef learner) {
+        boolean ready = leadership.isAcknowledging(learner)
+                && leadership.appliedIndex(learner) >= recentIndex
+                && members.getVotersList().stream().filter(this::isWanted).allMatch(this::isWorking);
+        return ready
                 ? Optional.of(Members.without(members, learner).toBuilder()
                         .addVoters(learner)
                         .build())
                 : Optional.empty();
     }
 
-    /**
-     * Two voters need each other, so one is removed only in the instant after the other has answered. A learner that
-     * acknowledges can be promoted without that other, so it is waited for, unless it is itself waiting for the leaver.
-     */
+    /** Removes a voter only while all the rest work, so a silent one goes first. A leader hands over instead of leaving. */
     private Optional<GroupMembers> removeVoter(GroupMembers members) {
         List<NodeRef> leavers = unwanted(members.getVotersList()).toList();
         for (NodeRef leaver : leavers) {
             GroupMembers rest = Members.without(members, leaver);
-            boolean promotable = !leadership.isAcknowledging(leaver)
-                    || rest.getLearnersList().stream().allMatch(leadership::isAcknowledging);
-            if (!isSelf(leaver) && promotable && rest.getVotersList().stream().allMatch(this::isWorking)) {
+            if (!isSelf(leaver) && rest.getVotersList().stream().allMatch(this::isWorking)) {
                 return Optional.of(rest);
             }
         }
@@ -109,10 +131,11 @@ final class Reconfiguration {
     }
 
     private boolean isWorking(NodeRef voter) {
-        return isSelf(voter)
-                || (leadership.hasJustAcknowledged(voter)
-                        && leadership.appliedIndex(voter)
-                                >= log.committedMembers().getIndex());
+        return isSelf(voter) || (leadership.isAcknowledging(voter) && leadership.appliedIndex(voter) > 0);
+    }
+
+    private boolean isWanted(NodeRef node) {
+        return Members.contains(wanted, node.getId());
     }
 
     private boolean isSelf(NodeRef node) {
@@ -120,6 +143,6 @@ final class Reconfiguration {
     }
 
     private Stream<NodeRef> unwanted(List<NodeRef> nodes) {
-        return nodes.stream().filter(node -> !Members.contains(wanted, node.getId()));
+        return nodes.stream().filter(node -> !isWanted(node));
     }
 }

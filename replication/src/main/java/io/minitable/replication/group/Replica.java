@@ -36,6 +36,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private final GroupLog log;
     private final Applier<R> applier;
     private final CatchUp<R> catchUp;
+    private final boolean beganBlank;
 
     private @Nullable Consensus consensus;
     private @Nullable Office<R> office;
@@ -54,6 +55,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         this.host = host;
         this.surroundings = host.surroundings;
         this.log = log;
+        this.beganBlank = log.isBlank() && !log.isTombstone();
         this.applier = new Applier<>(surroundings.environment(), log, this::onProgress);
         this.catchUp = new CatchUp<>(host, this, log);
     }
@@ -149,7 +151,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         }
         Replica<R> replica = host.adopt(childId);
         if (replica != null) {
-            replica.found(child, index > newAfterIndex, office != null);
+            replica.found(child, index > newAfterIndex || replica.isFirstLife(), office != null);
         }
     }
 
@@ -219,6 +221,11 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         return newAfterIndex != Long.MAX_VALUE;
     }
 
+    /** Whether this node can never have had a replica of the group before. */
+    boolean isFirstLife() {
+        return beganBlank && host.isNew(id());
+    }
+
     /** Whether the replica may fetch from others. */
     boolean isOpen() {
         return !stopped && !creating && forcing == null;
@@ -261,12 +268,12 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     }
 
     /** Takes a new group's machine once that is durable, or a power cut could leave the group with no state at all. */
-    CompletableFuture<Void> create(StateMachine<R> machine, boolean firstLife, boolean eager) {
+    CompletableFuture<Void> create(StateMachine<R> machine, boolean eager) {
         creating = true;
         return host.flusher.flush().thenCompose(_ -> {
             creating = false;
             if (!stopped) {
-                found(machine, firstLife, eager);
+                found(machine, isFirstLife(), eager);
             }
             return synced();
         });
@@ -315,6 +322,9 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         }
         if (message.hasReport()) {
             catchUp.receive(sender, message);
+            if (office != null) {
+                office.receive(sender, message.getReport());
+            }
             return;
         }
         if (message.hasAppend() || message.hasBallot()) {
@@ -375,6 +385,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     private void join(boolean eager) {
         newAfterIndex = log.lastIndex();
+        catchUp.lives().open();
         startConsensus(eager);
     }
 

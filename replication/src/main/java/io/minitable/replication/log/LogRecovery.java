@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupLogRecord;
 import io.minitable.protocol.GroupState;
+import io.minitable.replication.disk.Bookmark;
 import io.minitable.replication.disk.Disk;
 import io.minitable.rpc.Environment;
 import java.util.ArrayDeque;
@@ -27,20 +28,17 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs, b
     public static LogRecovery run(Environment environment, String name, Disk disk) {
         Segments segments = new Segments(disk);
         SharedLog shared = new SharedLog(environment, name, LogLimits.from(environment.settings()), segments);
-        Map<Long, Replay> replays = new TreeMap<>();
+        Replays replays = new Replays();
         List<Integer> numbers = segments.numbers();
         int first = numbers.isEmpty() ? 1 : numbers.getFirst();
         int last = first;
         Segments.Scan scan = new Segments.Scan(Segments.HEADER_BYTES, true, false);
         for (int next = 0; next < numbers.size() && scan.whole() && numbers.get(next) == first + next; next++) {
             last = first + next;
-            scan = segments.scan(
-                    last,
-                    (record, position, sizeBytes) -> replays.computeIfAbsent(record.getGroupId(), _ -> new Replay())
-                            .add(record, position, sizeBytes));
+            scan = segments.scan(last, replays);
         }
         NavigableMap<Long, GroupLog> logs = new TreeMap<>();
-        replays.forEach((groupId, replay) -> logs.put(groupId, replay.finish(new GroupLog(shared, groupId))));
+        replays.byGroup.forEach((groupId, replay) -> logs.put(groupId, replay.finish(new GroupLog(shared, groupId))));
         List<Integer> lost = numbers.subList(Math.min(last - first + 1, numbers.size()), numbers.size());
         Counter damage = Counter.builder("minitable.replication.log.damaged")
                 .description("Starts that found a corrupt log")
@@ -55,7 +53,12 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs, b
         segments.deleteSpares();
         lost.reversed().forEach(segments::delete);
         segments.keep(last, scan.endOffset());
-        shared.resume(first, Segments.position(last, scan.endOffset()));
+        long endPosition = Segments.position(last, scan.endOffset());
+        long wholeRun = disk.bookmark()
+                .filter(bookmark -> !damaged && bookmark.run() == replays.lastRun && bookmark.position() <= endPosition)
+                .map(Bookmark::run)
+                .orElse(0L);
+        shared.resume(first, endPosition, wholeRun);
         return new LogRecovery(shared, logs, damaged);
     }
 
@@ -69,6 +72,18 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs, b
                         "the " + name + " log fails its checksum, and group " + log.groupId() + " has no other replica",
                         "Restore the data folder from a backup.");
             }
+        }
+    }
+
+    /** The records of all groups. */
+    private static final class Replays implements Segments.Visitor {
+        final Map<Long, Replay> byGroup = new TreeMap<>();
+        long lastRun;
+
+        @Override
+        public void visit(GroupLogRecord record, long position, int sizeBytes) {
+            lastRun = record.getBeginsWrite() ? record.getRun() : lastRun;
+            byGroup.computeIfAbsent(record.getGroupId(), _ -> new Replay()).add(record, position, sizeBytes);
         }
     }
 

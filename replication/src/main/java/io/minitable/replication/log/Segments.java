@@ -3,6 +3,7 @@ package io.minitable.replication.log;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
+import io.minitable.replication.disk.Bookmark;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.disk.Frames;
 import java.nio.ByteBuffer;
@@ -134,6 +135,14 @@ final class Segments {
     /** The numbers may start again after damage, and a spare's old records would then pass for new ones. */
     void deleteSpares() {
         disk.list().stream().filter(name -> name.startsWith(SPARE_PREFIX)).forEach(disk::delete);
+    }
+
+    void setBookmark(long run, long position) {
+        disk.setBookmark(new Bookmark(run, position));
+    }
+
+    void removeBookmark() {
+        disk.removeBookmark();
     }
 
     long freeBytes() {

@@ -30,9 +30,11 @@ public final class SharedLog {
     private final Worker reader;
     private final Timer syncTimer;
     private final Pace pace;
+    private final long run;
 
-    private List<Run> unwritten = new ArrayList<>();
+    private List<Batch> unwritten = new ArrayList<>();
     private List<Waiter> waiters = new ArrayList<>();
+    private long wholeRun;
     private int firstSegment;
     private long nextPosition;
     private long syncedPosition;
@@ -49,6 +51,7 @@ public final class SharedLog {
         this.environment = environment;
         this.limits = limits;
         this.segments = segments;
+        this.run = environment.random().nextLong() | 1;
         this.pace = new Pace(
                 environment.loop(), environment.settings().duration("replication.sync_interval", Duration.ofMillis(1)));
         this.writer = environment.newWorker(name + "-log-write", 1);
@@ -72,6 +75,16 @@ public final class SharedLog {
 
     public LogLimits limits() {
         return limits;
+    }
+
+    /** Tells this start of the process from all others. */
+    public long run() {
+        return run;
+    }
+
+    /** Whether that run was the last to write here, and is known to have synced nothing that recovery did not find. */
+    public boolean holdsAllOf(long earlierRun) {
+        return earlierRun != 0 && earlierRun == wholeRun;
     }
 
     public int segmentCount() {
@@ -122,11 +135,13 @@ public final class SharedLog {
     }
 
     /** Takes no more records to the disk. */
-    public void close() {
+    public CompletableFuture<Void> close() {
         closed = true;
+        return writer.run(segments::removeBookmark);
     }
 
-    void resume(int firstSegment, long position) {
+    void resume(int firstSegment, long position, long wholeRun) {
+        this.wholeRun = wholeRun;
         this.firstSegment = firstSegment;
         this.nextPosition = position;
         this.syncedPosition = position;
@@ -137,7 +152,7 @@ public final class SharedLog {
             var _ = add(GroupLogRecord.newBuilder().setEndOfSegment(Empty.getDefaultInstance()));
             nextPosition = Segments.position(Segments.segment(nextPosition) + 1, Segments.HEADER_BYTES);
             recordsInSegment = 0;
-            unwritten.add(new Run(nextPosition, new ArrayList<>()));
+            unwritten.add(new Batch(nextPosition, new ArrayList<>()));
         }
         if (!writing) {
             writing = true;
@@ -149,10 +164,12 @@ public final class SharedLog {
 
     private Place add(GroupLogRecord.Builder builder) {
         if (unwritten.isEmpty()) {
-            unwritten.add(new Run(nextPosition, new ArrayList<>()));
+            unwritten.add(new Batch(nextPosition, new ArrayList<>()));
         }
         List<GroupLogRecord> records = unwritten.getLast().records();
-        records.add(builder.setBeginsWrite(records.isEmpty()).build());
+        records.add(builder.setBeginsWrite(records.isEmpty())
+                .setRun(records.isEmpty() ? run : 0)
+                .build());
         Place place = new Place(nextPosition, Frames.size(records.getLast()));
         nextPosition += place.sizeBytes();
         unsyncedBytes += place.sizeBytes();
@@ -188,12 +205,15 @@ public final class SharedLog {
         if (closed) {
             return;
         }
-        List<Run> runs = unwritten;
+        List<Batch> batches = unwritten;
         unwritten = new ArrayList<>();
         long endPosition = nextPosition;
         long bytes = unsyncedBytes;
         writingSinceNanos = environment.loop().nanoTime();
-        haltOnFailure(writer.run(() -> runs.forEach(run -> segments.write(run.position(), run.records())))
+        haltOnFailure(writer.run(() -> {
+                    batches.forEach(batch -> segments.write(batch.position(), batch.records()));
+                    segments.setBookmark(run, endPosition);
+                })
                 .thenRun(() -> {
                     long nanos = environment.loop().nanoTime() - writingSinceNanos;
                     syncTimer.record(nanos, TimeUnit.NANOSECONDS);
@@ -231,7 +251,7 @@ public final class SharedLog {
     record Place(long position, int sizeBytes) {}
 
     /** Records that follow each other in one segment. */
-    private record Run(long position, List<GroupLogRecord> records) {}
+    private record Batch(long position, List<GroupLogRecord> records) {}
 
     private record Waiter(long position, Runnable task) {}
 }

@@ -7,6 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +36,22 @@ class DiskTest {
             assertThat(disk.read("a", 0, (int) disk.size("a"))).isEqualTo(bytes("newer"));
             assertThat(disk.read("b", 2, 3)).isEqualTo(bytes("ll!"));
             assertThatThrownBy(() -> disk.read("b", 2, 4)).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aBookmarkOutlivesItsWriterButIsNoPartOfTheFolder() {
+        try (Disk killed = new FileDisk(folder);
+                Disk restarted = new FileDisk(folder)) {
+            killed.setBookmark(new Bookmark(1, 10));
+            killed.setBookmark(new Bookmark(1, 20));
+            assertThat(folder).isEmptyDirectory();
+            assertThat(restarted.bookmark()).contains(new Bookmark(1, 20));
+            restarted.setBookmark(new Bookmark(3, 5));
+            assertThat(restarted.bookmark()).contains(new Bookmark(3, 5));
+            restarted.removeBookmark();
+            assertThat(restarted.bookmark()).isEmpty();
         }
     }
 

@@ -39,14 +39,11 @@ public final class AdminService {
     private final Environment environment;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
-    private final long bootId;
 
-    public AdminService(
-            Environment environment, Replicas replicas, ReplicationHost<List<WriteResult>> host, long bootId) {
+    public AdminService(Environment environment, Replicas replicas, ReplicationHost<List<WriteResult>> host) {
         this.environment = environment;
         this.replicas = replicas;
         this.host = host;
-        this.bootId = bootId;
     }
 
     public void serve() {
@@ -70,7 +67,7 @@ public final class AdminService {
                 .noneMatch(voter -> voter.getId() == environment.self().getId())) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("this node is not a voter of tablet " + id);
         }
-        return answer(id, host.create(id, replicas.create(request.getTablet()), request.getBootId() == bootId));
+        return answer(id, host.create(id, replicas.create(request.getTablet())));
     }
 
     private boolean isKnown(long tabletId) {

@@ -97,8 +97,9 @@ public final class Reporter {
         controllers.call(TabletAdminMethods.REPORT, report, TIMEOUT).whenComplete((response, failure) -> {
             // A report without an answer may have arrived or not, so there is nothing to count changes from.
             acknowledged = failure == null && !response.getWantFull() ? now : null;
-            if (failure == null && firstNewId == 0) {
+            if (failure == null && firstNewId == 0 && response.getFirstNewId() != 0) {
                 firstNewId = response.getFirstNewId();
+                host.expectNewGroupsFrom(firstNewId);
             }
             busy = false;
             if (changedMeanwhile || (failure == null && response.getWantFull() && !report.getFull())) {
