@@ -6,6 +6,12 @@ import java.util.OptionalLong;
 /** A node's bounds on the cluster's time, in microseconds since the Unix epoch. Any thread may read them. */
 public interface ClusterClock {
     /**
+     * Writes go on at the ceiling, each a microsecond after the last. After a break the clock starts this far above it, or a
+     * watermark from the outage would pass for a new one.
+     */
+    long OVERRUN_MICROS = 1_000_000;
+
+    /**
      * A time that the cluster's clock has certainly reached, and that is under its committed ceiling: the one to propose
      * for a write. It is 0 while this node has no clock.
      */

@@ -1,11 +1,13 @@
 package io.minitable.tablet;
 
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.TabletOverrun;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.disk.FileDisk;
 import io.minitable.rpc.Cluster;
+import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Role;
@@ -24,6 +26,7 @@ import io.minitable.tablet.server.ReadService;
 import io.minitable.tablet.server.Reporter;
 import io.minitable.tablet.server.Ticker;
 import io.minitable.tablet.server.WriteService;
+import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.RocksStore;
 import io.minitable.tablet.storage.Store;
@@ -38,6 +41,7 @@ public final class TabletRole implements Role {
     private static final Duration HAND_OVER_POLL = Duration.ofMillis(50);
 
     private final Environment environment;
+    private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
@@ -48,6 +52,7 @@ public final class TabletRole implements Role {
 
     private TabletRole(Environment environment, Cluster cluster, Disk log, Store store, TabletSettings settings) {
         this.environment = environment;
+        clock = cluster.clock();
         keeper = new StoreKeeper(environment, store, settings);
         replicas = new Replicas(environment, cluster.clock(), keeper, settings);
         ticker = new Ticker(environment.loop(), cluster, replicas, settings.tick());
@@ -91,7 +96,7 @@ public final class TabletRole implements Role {
 
     /** The tablets as the forwarder sees them. Use it on the loop. */
     public LocalTablets tablets() {
-        return new CommittedTablets(replicas, ticker);
+        return new CommittedTablets(replicas, ticker, clock);
     }
 
     private boolean isDiskFull() {
@@ -102,6 +107,12 @@ public final class TabletRole implements Role {
         Ticker.Delays delays = ticker.takeDelays();
         return TabletServerReport.newBuilder()
                 .setBootId(bootId)
+                .setOverrunTo(replicas.leading().stream()
+                        .map(replica -> replica.tablet().overrun())
+                        .filter(overrun -> Overrun.needsLeap(overrun, clock))
+                        .mapToLong(TabletOverrun::getTo)
+                        .max()
+                        .orElse(0))
                 .addAllUnreachableSampleServerIds(forwarder.unreachableServerIds())
                 .setFreeDiskBytes(keeper.freeBytes())
                 .setDiskFull(isDiskFull())

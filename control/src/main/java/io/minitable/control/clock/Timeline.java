@@ -2,13 +2,14 @@ package io.minitable.control.clock;
 
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ClockState;
+import io.minitable.rpc.ClusterClock;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * The cluster's time during one leader's epoch: a start, plus the leader's monotonic clock.
  *
- * @param unbrokenSinceMicros equal to the start if this epoch begins with a break
+ * @param unbrokenSinceMicros the ages of earlier timestamps are unknown
  */
 public record Timeline(long epoch, long startNanos, long startMicros, long unbrokenSinceMicros) {
     /**
@@ -17,11 +18,8 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
      */
     public static final long HEADROOM_MICROS = 3_000_000;
 
-    /**
-     * Writes go on at the ceiling, each a microsecond after the last. After a break the clock starts this far above it, or a
-     * watermark from the outage would pass for a new one.
-     */
-    private static final long OVERRUN_MICROS = 1_000_000;
+    /** Room for the writes that a tablet takes until it hears of a leap. */
+    private static final long LEAP_MARGIN_MICROS = 100_000;
 
     /**
      * What one controller said about the time, in answer to a question that was asked at {@code askedNanos}.
@@ -49,8 +47,14 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
                 .map(witness -> witness.wallClockMicros() + (nowNanos - witness.askedNanos()) / 1_000)
                 .sorted()
                 .toList();
-        long start = Math.max(last.getCeilingMicros() + OVERRUN_MICROS, dates.get((dates.size() - 1) / 2));
+        long start = Math.max(last.getCeilingMicros() + ClusterClock.OVERRUN_MICROS, dates.get((dates.size() - 1) / 2));
         return new Timeline(last.getEpoch() + 1, nowNanos, start, start);
+    }
+
+    /** The next epoch, with its break moved above a timestamp that was given out before this one's. */
+    public Timeline leapOver(long timestamp, long nowNanos) {
+        long since = timestamp + LEAP_MARGIN_MICROS;
+        return new Timeline(epoch + 1, nowNanos, Math.max(since, nowMicros(nowNanos) + 1), since);
     }
 
     public long nowMicros(long nowNanos) {

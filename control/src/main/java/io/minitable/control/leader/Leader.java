@@ -29,16 +29,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One leadership of the controllers, from the moment that it keeps the clock. It answers calls and runs the passes. */
 public final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final Duration TICK = Duration.ofMillis(100);
     private static final Duration CEILING_INTERVAL = Duration.ofMillis(500);
     private static final Duration OPERATION_HOLD = Duration.ofSeconds(1);
     private static final Duration OPERATION_POLL = Duration.ofMillis(20);
 
     private final Term term;
-    private final Timeline timeline;
+
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final Survey survey;
@@ -53,6 +56,8 @@ public final class Leader {
     private final Deadline nextCeiling = new Deadline();
 
     private final Loop.Timer timer;
+    private Timeline timeline;
+    private boolean leaping;
     private boolean closed;
 
     public Leader(Term term, Timeline timeline, Worker planner) {
@@ -151,6 +156,11 @@ public final class Leader {
 
     public CompletableFuture<TabletServerReportResponse> report(TabletServerReport report) {
         TabletServerReportResponse response = tablets.accept(report);
+        if (report.getOverrunTo() >= timeline.unbrokenSinceMicros()
+                && !leaping
+                && tablets.hasReported(report.getNode().getId())) {
+            leapOver(report.getOverrunTo());
+        }
         if (!report.getFull() || report.getFirstNewId() != 0) {
             return CompletableFuture.completedFuture(response);
         }
@@ -160,6 +170,19 @@ public final class Leader {
                 .thenApply(_ -> response.toBuilder()
                         .setFirstNewId(term.state().nextId())
                         .build());
+    }
+
+    private void leapOver(long timestamp) {
+        LOG.warn("A tablet ran ahead while the clock was stopped, so the clock leaps over its timestamps");
+        Timeline next = timeline.leapOver(timestamp, term.nowNanos());
+        leaping = true;
+        term.log()
+                .propose(ControlCommand.newBuilder()
+                        .setTakeOver(ControlCommand.TakeOver.newBuilder().setClock(next.state(term.nowNanos()))))
+                .whenComplete((_, failure) -> {
+                    leaping = false;
+                    timeline = failure == null ? next : timeline;
+                });
     }
 
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
 import io.minitable.protocol.GroupBatch;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -150,18 +152,48 @@ class SourceScenarioTest {
                 .isPositive();
     }
 
-    @Test
-    void aWatermarkFromAnOutageOfTheClockDoesNotPassForANewOne() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 400_000, 900_000, 2_000_000, 60_000_000})
+    void aWatermarkFromAnOutageOfTheClockDoesNotPassForANewOne(long requestsMeanwhile) {
+        TabletRoute route = route();
         List<SimulatedNode> controllers = cluster.nodes(NodeRole.CONTROLLER);
         controllers.forEach(SimulatedNode::crash);
         controllers.forEach(controller -> controller.setDateError(Duration.ofHours(-1)));
         world.runFor(Duration.ofSeconds(5));
+        countOn(route, requestsMeanwhile);
+        assertThat(writesDuring(Duration.ofSeconds(5))).isPositive();
         cluster.nodes(NodeRole.SAMPLE)
                 .forEach(sample -> cluster.nodes(NodeRole.TABLET)
                         .forEach(server -> world.network().cut(sample.name(), server.name())));
         assertThat(writesDuring(Duration.ofSeconds(5))).isPositive();
         controllers.forEach(SimulatedNode::revive);
         assertThat(writesDuring(Duration.ofSeconds(5))).isPositive();
+        cluster.heal();
+        assertThat(writesDuring(Duration.ofSeconds(5))).isPositive();
+        assertThat(cluster.operator().agent().clock().lowerBoundMicros()).isGreaterThan(tabletTime() - 1_000_000);
+    }
+
+    /** Leaves the tablet's time where so many requests would, by one that follows them on another tablet. */
+    private void countOn(TabletRoute route, long requests) {
+        WriteRequest request = WriteRequest.newBuilder()
+                .setTableId(route.getTableId())
+                .setTabletId(route.getTabletId())
+                .setClientId(1)
+                .setSequence(1)
+                .setFirstSentTimestamp(tabletTime())
+                .setAfterTimestamp(tabletTime() + requests)
+                .addMutations(Mutation.newBuilder()
+                        .setKind(Mutation.Kind.DELETE)
+                        .setKey(Key.of(-1L).toByteString()))
+                .build();
+        world.await(cluster.operator()
+                .process()
+                .rpc()
+                .call(leader().name(), TabletMethods.WRITE, request, Duration.ofSeconds(1)));
+    }
+
+    private long tabletTime() {
+        return leader().tabletServer().tablets().leading().getFirst().last();
     }
 
     @Test

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tablets of this node. Sealed ones, and replicas that wait for their data, are left out. */
 public interface LocalTablets {
-    /** The tablets that this node leads, in order of id. */
+    /** The tablets that this node leads, in order of id, but for any that has run far ahead of the clock. */
     List<LocalTablet> leading();
 
     /** The replica that holds a key, whether or not it leads. */

@@ -2,23 +2,26 @@ package io.minitable.tablet.server;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.Overrun;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the forwarder and the query service the replicas that they may use. */
-public record CommittedTablets(Replicas replicas, Ticker ticker) implements LocalTablets {
+public record CommittedTablets(Replicas replicas, Ticker ticker, ClusterClock clock) implements LocalTablets {
     @Override
     public List<LocalTablet> leading() {
         return replicas.leading().stream()
-                .filter(replica -> !replica.isSealed())
+                .filter(replica ->
+                        !replica.isSealed() && Overrun.isOver(replica.tablet().overrun(), clock))
                 .<LocalTablet>map(replica -> replica)
                 .toList();
     }

@@ -8,6 +8,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletOverrun;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
@@ -33,6 +34,7 @@ public final class Tablet {
     private KeyRange range;
     private long appliedIndex;
     private long last;
+    private TabletOverrun overrun;
 
     /**
      * The outcome of one entry.
@@ -49,6 +51,7 @@ public final class Tablet {
         this.range = Messages.range(record.getKeys());
         this.appliedIndex = progress.getAppliedIndex();
         this.last = progress.getLast();
+        this.overrun = progress.getOverrun();
         this.retries = retries;
         this.tail = tail;
     }
@@ -77,6 +80,7 @@ public final class Tablet {
             results.add(record.getSealed() ? new WriteResult.Refused(sealedError()) : writes.apply(write));
         }
         last = writes.last();
+        overrun = Overrun.after(overrun, command.getProposedTimestamp(), last);
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged = command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
@@ -143,7 +147,11 @@ public final class Tablet {
                 .setShapeIndex(index)
                 .build();
         return new Tablet(
-                store, right, TabletProgress.newBuilder().setLast(last).build(), retries.copy(), tail.copy());
+                store,
+                right,
+                TabletProgress.newBuilder().setLast(last).setOverrun(overrun).build(),
+                retries.copy(),
+                tail.copy());
     }
 
     public boolean canSplitAt(Key key) {
@@ -183,6 +191,7 @@ public final class Tablet {
                 .setAppliedIndex(index)
                 .setLast(last)
                 .setRetryHorizon(retries.horizon())
+                .setOverrun(overrun)
                 .build();
     }
 
@@ -208,6 +217,10 @@ public final class Tablet {
 
     public long last() {
         return last;
+    }
+
+    public TabletOverrun overrun() {
+        return overrun;
     }
 
     /** Rises with every split, seal and change of members, and goes on rising in a split's child. */
