@@ -31,3 +31,20 @@ A search over all orders, as Knossos or Porcupine do, is not needed: commit time
 has to prove that it agrees with real time. An unknown write has no timestamp, though. A put is settled as soon as any
 read shows its unique version. An unknown delete can never be settled, so that key may be absent from then on. To keep
 this rare, the workload's client retries for two minutes.
+
+## Sixty generators that share no disk
+
+At 2 million mutations a second, the writes to a 1% sample alone are 20,000 a second. The checker could be split, but each
+piece needed all the files. Pages also belonged to parts by their number, so any range of keys had writes of every part.
+
+Parts now own ranges of keys, so everything that a part reads, except panels, depends only on its own writes. Drawing a
+page from a range by rejection would cost 60 tries. Instead the hosts are laid along a line in key order, and a position gives
+the host and the first words of the path, so that even the largest host, with 6% of all pages, can be cut between parts.
+Split keys became exact as a side effect, and every part verifies the same amount. Before, there were fewer ranges than readers.
+
+For panels, each part could work out its share of every answer, to be added up. But a median does not add up, and 15,000
+answers from 60 parts are larger than the writes. So panels are checked in one place from excerpts, of as large a sample as
+can be carried there.
+
+A profile of a generator at 20,000 writes a second was flat: 69% of the samples on the client's thread and 26% in making rows,
+with no method of ours that stood out. It used to wake for each write, and now wakes at most every 0.5 ms.

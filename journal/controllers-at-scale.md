@@ -36,8 +36,13 @@ catalog and the directory, and listings would still have blocked heartbeats; the
 
 ## Still linear
 
-Placing a new table costs servers × tablets: 8 s of a worker for 20,000 tablets on 1,000 servers. The caller repeats its
-request every 3 s, and each repetition at first queued another placement; they now share one.
+Placing a new table cost servers × tablets: 8 s of a worker for 20,000 tablets on 1,000 servers. The caller repeats its
+request every 3 s, and each repetition at first queued another placement; they now share one. With [teams](copysets.md#teams),
+a replica is chosen among seven servers instead of all.
+
+Rebuilding one server's 60 empty replicas took 13 s at 2,000 tablets, 18 s at 6,000 and 42 s at 20,000. A round starts 4 copies
+to a server, so that is 15 rounds, and rounds were spaced by the number of tablets: 0.7, 1.1 and 2.5 s. A round that starts a
+repair is now followed by the next after 0.5 s.
 
 ## Bugs in what looked safe
 
@@ -58,4 +63,5 @@ threads did not grow, and a tablet server kept 29 sockets among 100 servers, as 
 unexpected. There were 1,541 handovers of leadership for 400 tablets, 438 of them before the doubling. The machine was
 overloaded, so elections and marks for slowness may account for many, but they were not counted by cause. And the empty
 table's samples took 134 s to be fresh, against 10 s with a tenth of the tablets, which suggests a fixed cost for each
-tablet and band. Neither was followed up.
+tablet and band. [bad-machines.md](bad-machines.md) follows up the first. Once sample servers stored waiting snapshot chunks in one
+commit, 480 tablets with 20 shards and three samples took 15 s, on 14 cold servers of an overloaded machine.

@@ -32,6 +32,32 @@ the only sources for the whole repair. The price of N = 6 against random is 7% m
 leaders, since leadership can only pass between peers. The variants differ by one constant and one line, so no commit
 holds them.
 
+## Teams
+
+The preference took no notice of keys, so a server's 20 tablets lay in 20 different shards, and each sample server heard from
+nearly every tablet server at every tick. The options were:
+
+- **No answer to a delivery.** It halves the messages, and they still grow. The sender also learns of gaps from the answer.
+- **A tick that lengthens with the cluster.** It pays in answer age, and they grow again at the next size.
+- **Passing segments through a relay.** One more hop, and one more machine that can hold the watermark.
+- **Keeping a server's tablets near each other in key order.** The messages stop growing, and clients of a key range gain too.
+
+The last was built, for new tables: runs of tablets go to teams of 7, which have the 6 peers that were wanted anyway. In the
+simulator, with 300 tablet servers, 6,000 tablets and 6 shards on 6 sample servers, once leaders had settled:
+
+| | by load and peers (674d6fe) | teams (6771df2) |
+| --- | --- | --- |
+| a sample server: peers; messages a second | 301; 11,777 | 101; 4,082 |
+| a tablet server: peers; messages a second | 12; 523 | 9; 381 |
+
+The cost is that a hot range of keys starts on 7 servers instead of all, and that moves wear the order down, as they ignore keys.
+Neither has been measured. Dealing servers in the order of their load leaves the last teams on the last few hosts, when a host
+has several servers, so the hosts with the most servers left go first.
+
+It also had an effect that nobody foresaw, which `ScaleRunTest` caught. Two shards on one sample server now wait for different
+tablet servers, so they finish a tick at different moments, and each sent the keeper its own report: 137 messages a second
+instead of 80. A shard now waits up to 5 ms for the others, which the watermark needs anyway.
+
 ## Wrong guesses
 
 - A replica's weight began as 0.5, plus 0.25 for its share of bytes and 0.25 for its share of writes. A test with two hot
