@@ -140,7 +140,9 @@ final class ClusterCommand {
         System.out.println("The cluster is up.\n" + directions(cluster));
     }
 
-    @Command(description = "Show the nodes.")
+    @Command(
+            description =
+                    "Show the nodes, and the state of each table's tablets and samples. A password is read from PGPASSWORD.")
     void status(@Mixin Folder folder, @Option(names = "--json", description = "For programs.") boolean json)
             throws IOException {
         LocalCluster cluster = LocalCluster.open(folder.path);
@@ -163,6 +165,12 @@ final class ClusterCommand {
                     node.httpPort,
                     Objects.toString(node.sqlPort, "-"));
         }
+        nodes.stream()
+                .filter(NodeStatus::healthy)
+                .map(NodeStatus::sqlPort)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(port -> System.out.print("\n" + TablesStatus.of(cluster.layout(), port)));
         System.out.println("\n" + directions(cluster));
     }
 
@@ -178,7 +186,7 @@ final class ClusterCommand {
     }
 
     static String consoleUrl(LocalCluster cluster) {
-        return "http://127.0.0.1:"
+        return (cluster.layout().certificates().isPresent() ? "https" : "http") + "://127.0.0.1:"
                 + cluster.nodes(RoleName.GATEWAY).getFirst().slot().httpPort() + "/";
     }
 

@@ -77,6 +77,9 @@ class CommandLineTest {
                         0,
                         workload + "--phases create,load,run --seconds 3 --rate 500 --analysts 3 --refresh-seconds 1"))
                 .contains("answer age, 1%", "dashboard time", "writes a CPU-second");
+        assertThat(run(0, "cluster status --dir c"))
+                .containsPattern("tablet-1 +serving")
+                .containsPattern("docs +\\d+ .* 0.1% ready, 1% ready, 10% ready");
         LocalCluster.open(folder.resolve("c")).kill();
         assertThat(run(0, "cluster status --dir c")).containsPattern("tablet-1 +down");
         assertThat(run(1, "cluster start --dir c --set tablet.tik=1s")).contains("there is no setting tablet.tik");

@@ -49,6 +49,12 @@ class SampleQueriesTest {
     }
 
     @Test
+    void zeroPercentIsAnEmptyTable() throws SQLException {
+        assertThat(cluster.value("SELECT count(*) FROM measured TABLESAMPLE BERNOULLI (0)"))
+                .isEqualTo("0");
+    }
+
+    @Test
     void intervalsHoldTheTruthAndCountsByKeyRangeAreNotSkewed() throws SQLException {
         try (Analyst analyst = onSample("10%")) {
             List<List<String>> ranges = analyst.run(

@@ -27,7 +27,4 @@ public sealed interface Routine {
             List<Table.Field> columns,
             Function<List<@Nullable Object>, List<@Nullable Object[]>> body)
             implements Routine {}
-
-    /** For {@code FROM}: a SQL query that replaces the call, with {@code $1} for the first argument. */
-    record InlinedRows(List<SqlType> parameters, String query) implements Routine {}
 }

@@ -3,7 +3,6 @@ package io.minitable.sql.bind;
 import io.minitable.sql.bind.Routine.Computed;
 import io.minitable.sql.bind.Routine.ComputedRows;
 import io.minitable.sql.bind.Routine.Inlined;
-import io.minitable.sql.bind.Routine.InlinedRows;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Overload;
 import io.minitable.sql.function.Scalars;
@@ -43,31 +42,23 @@ final class RoutineBinder {
                                 new ExpressionBinder(context, Scope.ofRoutine(arguments))
                                         .bind(Parser.parseExpression(inlined.expression())),
                                 inlined.result());
-            case ComputedRows _, InlinedRows _ ->
+            case ComputedRows _ ->
                 throw Errors.unsupported(name + " outside FROM", "Write SELECT * FROM " + name + "(…).");
         };
     }
 
     boolean returnsRows(Name name) {
-        return context.namespace().routines(name).stream()
-                .anyMatch(routine -> routine instanceof ComputedRows || routine instanceof InlinedRows);
+        return context.namespace().routines(name).stream().anyMatch(ComputedRows.class::isInstance);
     }
 
     Relation rows(Name name, List<Scalar> given) {
-        Routine routine = choose(name, given);
+        ComputedRows routine = (ComputedRows) choose(name, given);
         List<Scalar> arguments = coerce(routine, given);
-        if (routine instanceof ComputedRows computed) {
-            List<@Nullable Object> values = context.describing() ? List.of() : constants(name, arguments);
-            return context.scan(
-                    new Table.Virtual(
-                            name.toString(),
-                            computed.columns(),
-                            () -> computed.body().apply(values)),
-                    null);
-        }
-        return new QueryBinder(context)
-                .bind(Parser.parseQuery(((InlinedRows) routine).query()), Scope.ofRoutine(arguments))
-                .project(context);
+        List<@Nullable Object> values = context.describing() ? List.of() : constants(name, arguments);
+        return context.scan(
+                new Table.Virtual(
+                        name.toString(), routine.columns(), () -> routine.body().apply(values)),
+                null);
     }
 
     private Routine choose(Name name, List<Scalar> arguments) {

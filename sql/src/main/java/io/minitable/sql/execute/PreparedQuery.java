@@ -1,7 +1,6 @@
 package io.minitable.sql.execute;
 
 import io.minitable.core.Rate;
-import io.minitable.core.SqlState;
 import io.minitable.rpc.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;
@@ -18,7 +17,6 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 record PreparedQuery(
         Estimates estimates, ExactDigits digits, Variables variables, Origins origins, List<Variable> columns) {
     static PreparedQuery of(BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities) {
-        Relation relation = PushFiltersDown.apply(Trees.rewrite(query.relation(), PreparedQuery::checkPercentage));
+        Relation relation = PushFiltersDown.apply(Trees.rewrite(query.relation(), PreparedQuery::emptyAtZeroPercent));
         Origins origins = Origins.choose(relation, settings, catalog);
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
         Estimates estimates = Estimates.of(
@@ -56,15 +54,12 @@ record PreparedQuery(
     }
 
     /** A percentage of zero is no rate, but PostgreSQL takes it. */
-    private static Relation checkPercentage(Relation operator) {
-        if (!(operator instanceof Scan scan && scan.samplePercent() != null)) {
-            return operator;
-        }
-        BigDecimal percent = scan.samplePercent();
-        if (percent.signum() < 0 || percent.compareTo(Rate.WHOLE.percent()) > 0) {
-            throw new SqlState("2202H").error("sample percentage must be between 0 and 100");
-        }
-        return percent.signum() == 0 ? new Values(scan.columns(), List.of()) : scan;
+    private static Relation emptyAtZeroPercent(Relation operator) {
+        return operator instanceof Scan scan
+                        && scan.samplePercent() != null
+                        && scan.samplePercent().signum() == 0
+                ? new Values(scan.columns(), List.of())
+                : operator;
     }
 
     /** The plan for these shards, at this watermark. */
