@@ -14,3 +14,4 @@ select 'a' k, avg(amount) from orders union all select 'b', count(*) from orders
 select avg(amount), stddev(amount), coalesce(avg(amount), 0) from vacant
 select url, bytes / 1024.0 / 1024 from docs order by bytes desc nulls last, url limit 5
 select 1 / 3.0, 2 / 3.0 * 3, 0 / 7.0, 10000 / 2.0, 1e30 / 7, 1e-20 / 3, 123456789012345678901234567890123456789012 + 1
+select trim_scale(n), trim_scale(n / 4) from mixed order by id

@@ -229,3 +229,7 @@ select percentile_disc(0) within group (order by id + (select count(*) from lang
 select percentile_disc(0.4) within group (order by case when ok then n end % 2.5), percentile_disc(0) within group (order by nullif(f, 0) * f), percentile_cont(0.5) within group (order by nullif(s, 0) * interval '1 hour') from mixed
 select ok, sum(case id when 3 then 'infinity' when 4 then 'nan' else 1.5::float8 end), avg(case when id = 5 then '-infinity' else 1::float8 end) from mixed group by 1
 select id, sum(case when id = 3 then 'infinity' else 1.5::float8 end) over (order by id) from mixed
+select j::jsonb ? 'a', j::jsonb -> 'a' ? 'x', jsonb_typeof(j::jsonb), json_typeof(j::json -> 'a'), j::jsonb @> '{"a": 1}', j::jsonb @> '{"b": "é\"", "c": null}', j::jsonb @> '{}', j::jsonb -> 'a' @> '{"x": true}', j::jsonb #>> '{a,x}', j::json #> '{a}' ->> 'x', jsonb_extract_path_text(j::jsonb, 'a', 'x') from (values ('{"a": 1.0}'), ('{"a": 1, "b": "\u00e9\"", "c": null}'), ('{"a": {"x": true}}'), ('{"a": ["x", 1]}'), ('["a", ["x"]]'), ('"a"'), ('1.5'), ('null'), ('{"a": null}'), ('{"a": "1"}'), ('[]'), (null)) v(j)
+select e, value, e.*, json_array_length(j::json -> 'a') from (values ('{"a": [1.50, "x", null, true]}'), ('{"a": []}'), ('{}'), (null)) v(j), json_array_elements_text(j::json -> 'a') e
+select json_object_agg(code, rtl order by code) from langs
+select justify_days(i::interval) from (values ('35 days'), ('1 mon -1 day'), ('-1 mon 45 days 30 hours'), ('-65 days 2 hours')) v(i)

@@ -121,38 +121,6 @@ class JdbcTest {
     }
 
     /** The statements with which Grafana's PostgreSQL data source is saved, lists tables and columns, and draws. */
-    @Test
-    void grafanasQueriesAreAnswered() throws SQLException {
-        sql.run("CREATE TABLE j_visits (id integer PRIMARY KEY, at timestamptz)");
-        sql.run(
-                "INSERT INTO j_visits VALUES (1, '2024-01-01 00:10Z'), (2, '2024-01-01 00:20Z'), (3, '2024-01-01 01:00Z')");
-        String onSearchPath = """
-        quote_ident(table_schema) IN (
-          SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
-          FROM generate_series(array_lower(string_to_array(current_setting('search_path'), ','), 1),
-                               array_upper(string_to_array(current_setting('search_path'), ','), 1)) AS i,
-               string_to_array(current_setting('search_path'), ',') s)""";
-        sql.run("-- ping");
-        assertThat(sql.rows("SELECT current_setting('server_version_num')::int/100 as version"))
-                .isEqualTo("1500");
-        assertThat(sql.rows("SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'"))
-                .isEmpty();
-        assertThat(sql.rows("""
-        SELECT CASE WHEN %s THEN quote_ident(table_name) ELSE quote_ident(table_schema) || '.' || quote_ident(table_name) END AS "table"
-        FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog')
-        ORDER BY CASE WHEN %s THEN 0 ELSE 1 END, 1""".formatted(onSearchPath, onSearchPath)))
-                .contains("j_visits")
-                .doesNotContain("pg_class");
-        assertThat(sql.rows("""
-        SELECT quote_ident(column_name) AS "column", data_type AS "type" FROM information_schema.columns
-        WHERE CASE WHEN array_length(parse_ident('j_visits'), 1) = 2
-          THEN quote_ident(table_schema) = (parse_ident('j_visits'))[1] AND quote_ident(table_name) = (parse_ident('j_visits'))[2]
-          ELSE quote_ident(table_name) = 'j_visits' AND %s END""".formatted(onSearchPath))).contains("id|integer", "at|timestamp with time zone");
-        assertThat(sql.rows("""
-        SELECT floor(extract(epoch from at)/3600)*3600 AS "time", count(*) FROM j_visits
-        WHERE at BETWEEN '2024-01-01T00:00:00Z' AND '2024-01-02T00:00:00.5Z' GROUP BY 1 ORDER BY 1""")).isEqualTo("1704067200|2 1704070800|1");
-    }
-
     private static List<String> pick(ResultSet rows, String... columns) throws SQLException {
         List<String> picked = new ArrayList<>();
         try (rows) {

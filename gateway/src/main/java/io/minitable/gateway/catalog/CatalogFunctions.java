@@ -42,6 +42,10 @@ final class CatalogFunctions {
                 "text",
                 "CASE WHEN $1::oid = " + ObjectNames.ARRAY_IN + " THEN 'array_in' ELSE '-' END",
                 "regproc");
+        define("regclassin" + Routine.FOR_EACH_ROW + " to_regclass" + Routine.FOR_EACH_ROW, "regclass", """
+        (SELECT min(c.oid) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+         WHERE parse_ident($1) = ARRAY[n.nspname::text, c.relname::text]
+            OR (parse_ident($1) = ARRAY[c.relname::text] AND n.nspname = ANY (current_schemas(true))))""", "text");
         define("pg_table_is_visible", "bool", "(SELECT o.visible" + OBJECT + "0)", "oid");
         define("pg_get_indexdef", "text", "(SELECT o.definition" + OBJECT + "0)", "oid");
         define("pg_get_indexdef", "text", "(SELECT o.definition" + OBJECT + "$2)", "oid int4 bool");
@@ -68,9 +72,21 @@ final class CatalogFunctions {
                 "oid text",
                 "text text");
         define(
+                "has_schema_privilege has_database_privilege",
+                "bool",
+                "upper($3) <> 'CREATE' OR " + kindOf("$1") + " = 'admin'",
+                "name oid text",
+                "name text text");
+        define(
                 "has_table_privilege has_any_column_privilege",
                 "bool",
-                "upper($2) = 'SELECT' OR (SELECT u.kind <> 'analyst' FROM minitable.users u WHERE u.name = current_user)",
+                "upper($3) = 'SELECT' OR " + kindOf("$1") + " <> 'analyst'",
+                "name oid text",
+                "name text text");
+        define(
+                "has_table_privilege has_any_column_privilege",
+                "bool",
+                "upper($2) = 'SELECT' OR " + kindOf("current_user") + " <> 'analyst'",
                 "oid text",
                 "text text");
         define("pg_table_size pg_relation_size pg_total_relation_size", "int8", """
@@ -95,6 +111,10 @@ final class CatalogFunctions {
 
     static List<Routine> named(String name) {
         return BY_NAME.getOrDefault(name, List.of());
+    }
+
+    private static String kindOf(String user) {
+        return "(SELECT u.kind FROM minitable.users u WHERE u.name = " + user + ")";
     }
 
     /** Names, and the types of each signature, have spaces between them. */

@@ -58,6 +58,12 @@ final class PgRelations {
           schemaname name, tablename name, tableowner name=minitable, tablespace name, hasindexes bool=t,
           hasrules bool=f, hastriggers bool=f, rowsecurity bool=f""",
                     view -> Rows.map(view.stored(), each -> row(each.schema().sqlName(), each.name()))),
+            // Rows are not counted, so the count is unknown.
+            table(
+                    "pg_stat_user_tables",
+                    "relid oid, schemaname name, relname name, n_live_tup int8",
+                    view -> Rows.map(
+                            view.stored(), each -> row(each.oid(), each.schema().sqlName(), each.name()))),
             table(
                     "pg_views",
                     "schemaname name, viewname name, viewowner name=minitable, definition text",

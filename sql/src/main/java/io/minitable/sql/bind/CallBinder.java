@@ -158,11 +158,12 @@ final class CallBinder {
             return call.over() == null ? function : window(function, call.over());
         };
         String name = call.name().name();
-        if (name.equals("json_agg") && arguments.size() == 1) {
-            if (call.distinct()) {
-                throw Errors.unsupported("json_agg with DISTINCT");
-            }
+        if (name.startsWith("json_") && call.distinct()) {
+            throw Errors.unsupported(name + " with DISTINCT");
+        } else if (name.equals("json_agg") && arguments.size() == 1) {
             return JsonFunctions.aggregated(typing, arguments.getFirst(), fold);
+        } else if (name.equals("json_object_agg") && arguments.size() == 2) {
+            return JsonFunctions.aggregatedObject(typing, arguments, fold);
         }
         return !call.distinct() && IntervalAggregates.covers(name, arguments)
                 ? IntervalAggregates.fromNumbers(name, arguments, fold)

@@ -135,10 +135,11 @@ final class FromBinder {
                                 .toList()
                         : List.of(call);
         Lifter sets = new Lifter(context, ArrayFunctions::returnsSet);
+        boolean namesItsColumn = call.name().name().endsWith("_array_elements_text");
         List<Named> columns = new ArrayList<>();
         for (Scalar value : expressions.bindAll(calls)) {
             columns.add(new Named(
-                    calls.size() == 1 ? columnName : "unnest",
+                    calls.size() > 1 ? "unnest" : namesItsColumn ? "value" : columnName,
                     ExpressionBinder.requirePlain("FROM", sets.lift(value))));
         }
         List<Binding> arrays = new ArrayList<>(sets.lifted());
@@ -147,12 +148,15 @@ final class FromBinder {
             arrays.add(positions);
             columns.add(new Named("ordinality", positions.variable()));
         }
-        return Output.of(new Output(
+        Output output = Output.of(new Output(
                         arrays.isEmpty()
                                 ? Relation.Values.ONE_ROW
                                 : new Relation.Unnest(Relation.Values.ONE_ROW, arrays),
                         columns)
                 .project(context));
+        return namesItsColumn && !columnName.equals("value")
+                ? output.withHidden(columnName, output.values().getFirst())
+                : output;
     }
 
     private Binding positions(List<Binding> arrays) {

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -37,6 +38,10 @@ record Output(Relation relation, List<Named> columns) {
 
     List<Scalar> values() {
         return columns.stream().map(Named::value).toList();
+    }
+
+    Output withHidden(String name, Scalar value) {
+        return new Output(relation, Trees.append(columns, new Named(name, value, true)));
     }
 
     Output mapValues(UnaryOperator<Scalar> mapper) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * for the other {@code reg} types.
  */
 public sealed interface Routine {
+    /** A {@link Computed} routine may have a twin, named with this suffix, for arguments that are not constants. */
+    String FOR_EACH_ROW = "$row";
+
     List<SqlType> parameters();
 
     /** Runs once, in Java, when the statement is bound to be executed. Its arguments must be constants. */

@@ -31,7 +31,11 @@ final class RoutineBinder {
     Scalar scalar(Name name, List<Scalar> given) {
         Routine routine = choose(name, given);
         List<Scalar> arguments = coerce(routine, given);
+        var forEachRow = new Name(name.schema(), name.name() + Routine.FOR_EACH_ROW);
         return switch (routine) {
+            case Computed _
+            when arguments.stream().anyMatch(argument -> Scalars.contains(argument, Scalar.Variable.class::isInstance))
+                    && !context.namespace().routines(forEachRow).isEmpty() -> scalar(forEachRow, given);
             case Computed computed ->
                 context.describing()
                         ? BindContext.unknownYet(computed.result())

@@ -76,7 +76,7 @@ public final class Recipe {
                     case "sqrt" -> Arithmetic.root(stack.pop());
                     case "floor" -> Arithmetic.cut(stack.pop(), 0, RoundingMode.FLOOR);
                     case "ceil" -> Arithmetic.cut(stack.pop(), 0, RoundingMode.CEILING);
-                    case "trim" -> trimmed(stack.pop());
+                    case "trim_scale" -> trimmed(stack.pop());
                     case "+", "-", "*", "/", "%", "round", "trunc", "fit" -> {
                         BigDecimal last = stack.pop();
                         yield binary(word, stack.pop(), last);

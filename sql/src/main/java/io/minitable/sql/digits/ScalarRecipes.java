@@ -57,7 +57,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
         if (to.isFloatingNumeric()) {
             return Optional.of(
                     Numbers.isNumber(from)
-                            ? Recipe.sequence(Recipe.of(cast), Recipe.word("trim"))
+                            ? Recipe.sequence(Recipe.of(cast), Recipe.word("trim_scale"))
                             : choice("case", List.of(Scalars.call("is null", cast), NULL, cast.value())));
         }
         return of(cast.value()).map(recipe -> {
@@ -71,7 +71,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
     private Optional<Scalar> call(Call call) {
         List<Scalar> arguments = call.arguments();
         return switch (call.name()) {
-            case "+", "-", "*", "/", "%", "abs", "sqrt" ->
+            case "+", "-", "*", "/", "%", "abs", "sqrt", "trim_scale" ->
                 operator(call, call.name().equals("-") && arguments.size() == 1 ? "negate" : call.name());
             // The engine rounds a float's 15 digits exactly, and sooner than it prints them.
             case "round", "trunc", "floor", "ceil" ->

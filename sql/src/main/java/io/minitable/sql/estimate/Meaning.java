@@ -32,6 +32,8 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
         PADDING,
         /** A scaled count or sum, which may be added up further. */
         TOTAL,
+        /** The rank of a group from the top, or something made of that and exact values. */
+        RANK,
         /** The least or greatest sampled value. */
         EXTREME,
         /** Any other estimate. */

@@ -108,6 +108,10 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
     }
 
     private static Meaning.Kind kindOf(String function, Meaning.Kind highest, List<Read> operands) {
+        if (highest == Meaning.Kind.RANK
+                && operands.stream().anyMatch(operand -> operand.meaning().kind() == Meaning.Kind.TOTAL)) {
+            return Meaning.Kind.STATISTIC;
+        }
         if (highest == Meaning.Kind.SAMPLED_SIDE && NULL_TOLERANT.contains(function)) {
             return Meaning.Kind.PADDING;
         }

@@ -98,7 +98,8 @@ final class ScaleAggregates {
             if (kind == Meaning.Kind.POSITIONAL) {
                 throw Refusal.AGGREGATE_OF_SELECTION.error();
             }
-            if (kind.isEstimate() && !input.shape().isRows()) {
+            // Ranks may be keys, as in a chart of the top five and the rest.
+            if (kind.isEstimate() && kind != Meaning.Kind.RANK && !input.shape().isRows()) {
                 throw Refusal.AGGREGATE_OF_GROUPS.error();
             }
         }

@@ -81,6 +81,9 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         Aggregate function = window.function();
         if (POSITIONAL.contains(function.name()) || isMoving(window, input.shape())) {
             notePosition(function.name(), input.shape());
+            if (input.shape().isGroups() && ranksFromTheTop(window)) {
+                return new ScalarReader.Read(computed, Meaning.of(Meaning.Kind.RANK));
+            }
             return new ScalarReader.Read(
                     computed, input.shape().isGroups() ? Meaning.STATISTIC : Meaning.of(Meaning.Kind.POSITIONAL));
         }
@@ -104,6 +107,13 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                 scaling.scale(function.name(), computed),
                 new Meaning(
                         Meaning.Kind.POSITIONAL, ScaleAggregates.isCount(function) ? scaling.oneRow() : null, true));
+    }
+
+    private boolean ranksFromTheTop(Window window) {
+        return Set.of("row_number", "rank").contains(window.function().name())
+                && !window.order().isEmpty()
+                && window.order().getFirst().descending()
+                && reader.read(window.order().getFirst().value()).meaning().kind() == Meaning.Kind.TOTAL;
     }
 
     private void notePosition(String function, Shape shape) {

@@ -36,7 +36,8 @@ final class AggregateFunctions {
                 "corr,regr_slope,regr_intercept(float8, float8) float8",
                 AggregateFunctions::sameCall,
                 (_, whole) -> "nullif(" + whole + ", CAST('nan' AS DOUBLE))");
-        // Listed so that it is known as an aggregate; the binder turns it into string_agg.
+        // Listed so that they are known as aggregates; the binder turns them into string_agg.
+        fold(registry, FunctionKind.AGGREGATE, "json_object_agg(any, any) json", AggregateFunctions::sameCall);
         fold(registry, FunctionKind.AGGREGATE, "json_agg(any) json", AggregateFunctions::sameCall);
         fold(registry, FunctionKind.AGGREGATE, "every(bool) bool", call -> call.fill("bool_and({0}"));
         fold(registry, FunctionKind.AGGREGATE, "minitable_sample_rows() int8", _ -> "count(");

@@ -15,8 +15,14 @@ import java.util.Set;
 
 /** Arrays of one dimension, and the functions that return sets, which are written as the list of their rows. */
 public final class ArrayFunctions {
-    private static final Set<String> SET_RETURNING =
-            Set.of("unnest", "generate_series", "generate_subscripts", "regexp_matches", "_pg_expandarray");
+    private static final Set<String> SET_RETURNING = Set.of(
+            "unnest",
+            "generate_series",
+            "generate_subscripts",
+            "regexp_matches",
+            "json_array_elements_text",
+            "jsonb_array_elements_text",
+            "_pg_expandarray");
     /** DuckDB builds lists outside of its memory limit, and for 2,048 rows at a time if they depend on the row. */
     private static final int MAX_SERIES_ROWS = 1_000_000;
 

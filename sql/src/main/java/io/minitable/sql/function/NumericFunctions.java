@@ -46,6 +46,7 @@ final class NumericFunctions {
                         .orElseGet(() -> call.printer().apply(new Scalar.Cast(call.argument(0), SqlType.TEXT))));
         registry.define("pg_size_pretty(T) text T=int8|numeric", NumericFunctions::prettySize);
         registry.same("-,abs(numeric) $0");
+        registry.define("trim_scale(numeric) numeric", "{0}");
         registry.define("sign(numeric) numeric", _ -> SqlType.numeric(1, 0), Registry::sameCall);
         registry.define(
                 "ceil,floor(numeric) numeric",

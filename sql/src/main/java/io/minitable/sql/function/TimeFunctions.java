@@ -147,6 +147,9 @@ final class TimeFunctions {
                 "(to_months(CAST(epoch_us({0}) // " + MONTH_MICROS + " AS INTEGER))"
                         + " + (make_timestamp(epoch_us({0}) % " + MONTH_MICROS + ") - make_timestamp(0)))");
         registry.define(
+                "justify_days(interval) interval",
+                "invoke(lambda span: to_months(CAST(span // 30 AS INTEGER)) + to_days(CAST(span % 30 AS INTEGER)) + to_microseconds(epoch_us({0}) - span * 86400000000), (year({0}) * 12 + month({0})) * 30 + day({0}))");
+        registry.define(
                 "justify_hours(interval) interval",
                 "(to_months(CAST(year({0}) * 12 + month({0}) AS INTEGER))"
                         + " + (make_timestamp(epoch_us({0}) - (year({0}) * 12 + month({0})) * " + MONTH_MICROS

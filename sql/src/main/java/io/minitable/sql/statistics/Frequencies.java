@@ -5,10 +5,16 @@ package io.minitable.sql.statistics;
  * tell how many values it has missed.
  */
 public record Frequencies(double distinct, double once, double twice, double thrice) {
+    private static final double CAUTION = 0.15;
+    private static final double SKEWED_BEND = 0.8;
+
+    /** The guess counts for as much as this many values that were seen twice. */
+    private static final double GUESS_PAIRS = 5;
+
     /**
      * Follows the rate at which more rows would bring new values. The three counts give that rate and its first two
      * derivatives, which fix a curve {@code once × (1 + bend × t)^-decay}: Fisher's negative binomial model. It is
-     * exact for unique values, for equally frequent ones and for an unbounded Zipf law.
+     * exact for unique values and for equally frequent ones.
      */
     public double estimate(double fraction) {
         double unseenPerRow = (1 - fraction) / fraction;
@@ -16,11 +22,21 @@ public record Frequencies(double distinct, double once, double twice, double thr
             return distinct;
         }
         double slope = slope();
-        double bend = Math.clamp(3 * Math.max(0, thrice - Math.sqrt(thrice) / 2) / (twice + 1) - slope, 1e-9, 1);
+        double bend = bend(slope);
         double power = 1 - slope / bend;
         double growth = Math.log1p(bend * unseenPerRow);
         double missed = once / bend * (power == 0 ? growth : Math.expm1(power * growth) / power);
-        return distinct + Math.min(missed, once * unseenPerRow);
+        double modelled = distinct + Math.min(missed, once * unseenPerRow);
+        double fewest = distinct + once / (slope + 1 / unseenPerRow);
+        // The curve cannot see the end of a finite vocabulary coming, so it is drawn a little towards Chao's bound.
+        return Math.pow(modelled, 1 - CAUTION) * Math.pow(fewest, CAUTION);
+    }
+
+    /** A few pairs measure it badly, and if some values are frequent already, a skewed law is then the better guess. */
+    private double bend(double slope) {
+        double measured = Math.clamp(3 * Math.max(0, thrice - Math.sqrt(thrice) / 4) / (twice + 1) - slope, 0, 1);
+        double guessWeight = twice + thrice > 0 && distinct > once + twice + thrice ? GUESS_PAIRS : 0;
+        return 1e-9 + (twice * measured + guessWeight * SKEWED_BEND) / Math.max(1, twice + guessWeight);
     }
 
     /**
@@ -32,11 +48,20 @@ public record Frequencies(double distinct, double once, double twice, double thr
         Bounds singles = Counts.bounds(once, fraction);
         double fewSingles = singles.low() * fraction;
         double manyPairs = Counts.bounds(twice, fraction).high() * fraction;
-        double fewestMissed = once == 0 ? 0 : fewSingles * fewSingles / (2 * manyPairs + fewSingles / unseenPerRow);
+        double likely = chao(once, twice + 0.5, unseenPerRow);
+        // The two counts rarely err together, so their effects are added in squares.
+        double doubt = Math.hypot(
+                Math.log(likely / chao(fewSingles, twice + 0.5, unseenPerRow)),
+                Math.log(likely / chao(once, manyPairs, unseenPerRow)));
+        double fewestMissed = once == 0 ? 0 : likely * Math.exp(-doubt);
         double estimate = estimate(fraction);
         return new Bounds(
                 Math.floor(Math.min(estimate, distinct + fewestMissed)),
                 Math.ceil(Math.max(estimate, distinct - once + singles.high())));
+    }
+
+    private static double chao(double singles, double pairs, double unseenPerRow) {
+        return singles * singles / (2 * pairs + singles / unseenPerRow);
     }
 
     /** Half a pair is added unless nearly all values are single, so that a chance lack of pairs predicts no flood. */

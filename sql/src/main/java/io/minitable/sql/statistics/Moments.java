@@ -22,20 +22,52 @@ public record Moments(
         double roots,
         double min,
         double max) {
-    private static final double LEAST_MULTIPLE = 4;
-    private static final double TAIL_WEIGHT = 25;
-    private static final double ROWS_EXPONENT = 0.62;
-    private static final double DWARFS = 6;
-    private static final double SKEW_SHIFT = 0.95;
+    private static final double SKEW_SHIFT = 0.75;
+    private static final double DWARFS = 5.5;
     private static final double FEW_VALUES = 20;
     private static final int LEAST_VALUES = 3;
+
+    /** Fitted to some fifty distributions, from uniform to Pareto, with 10 to 10,000 sampled rows. */
+    private static final Weights FOR_SUMS = new Weights(0.97, 3.45, 0, 0.42, 1.26, 1.29, -1.33);
+
+    private static final Weights FOR_AVERAGES = new Weights(0.38, 3.6, 0.44, 1.56, 0.55, 0, 1.58);
+
+    /**
+     * One side of the values.
+     *
+     * @param step what its extreme adds to the total
+     * @param size that extreme as a multiple of a typical value
+     * @param lopsidedness its distance from the mean, as a multiple of the opposite extreme's
+     */
+    private record Tail(double step, double size, double lopsidedness) {}
+
+    /** The terms of the logarithm of the unseen value's multiple. */
+    private record Weights(
+            double base, double few, double size, double rootLean, double lean, double sizeAndLean, double fewAndLean) {
+        /** A tail's size and lean are taken as powers of the row count, which for a Pareto tail do not depend on it. */
+        double multiple(Tail tail, double rows, double nonZeroShare) {
+            double fewness = 1 / Math.log(rows);
+            double sizePower = power(tail.size, fewness);
+            // Zeros pull the mean aside, but make no tail.
+            double leanPower = power((1 + tail.lopsidedness) / 2 * nonZeroShare, fewness);
+            return Math.exp(base
+                    + few * fewness
+                    + size * sizePower
+                    + (rootLean + fewAndLean * fewness) * Math.sqrt(leanPower)
+                    + (lean + sizeAndLean * sizePower) * leanPower);
+        }
+
+        private static double power(double ratio, double fewness) {
+            return Math.min(2, Math.log(Math.max(1, ratio)) * fewness);
+        }
+    }
 
     public Bounds sumBounds(double fraction) {
         double spread = Bounds.Z * Math.sqrt(squares);
         double shift = squares == 0 ? 0 : SKEW_SHIFT * cubes / squares;
         double unseen = Math.sqrt(1 - fraction);
-        double low = (sum - unseen * reach(spread, -shift, -min, -min / typical())) / fraction;
-        double high = (sum + unseen * reach(spread, shift, max, max / typical())) / fraction;
+        double low = (sum - unseen * reach(FOR_SUMS, spread, -shift, lowTail(-min))) / fraction;
+        double high = (sum + unseen * reach(FOR_SUMS, spread, shift, highTail(max))) / fraction;
         // Values of one sign are taken to go on that way, so what was seen is a bound in itself.
         return new Bounds(min >= 0 ? Math.max(low, sum) : low, max < 0 ? Math.min(high, sum) : high);
     }
@@ -45,7 +77,7 @@ public record Moments(
         if (count < LEAST_VALUES || min == max) {
             return Bounds.OPEN;
         }
-        double mean = Math.clamp(sum / count, min, max);
+        double mean = mean();
         double above = max - mean;
         double below = mean - min;
         // Rounding spoils central moments where the values lie far from zero, but the extremes still bound them.
@@ -53,10 +85,10 @@ public record Moments(
                 Math.max(Math.max(above * above, below * below), Math.min(squares - mean * sum, count * above * below));
         double skew = cubes - 3 * mean * squares + 2 * mean * mean * sum;
         double shift = deviations == 0 ? 0 : SKEW_SHIFT * Math.clamp(skew / deviations, -below, above);
-        double spread = studentQuantile(count - 1) * Math.sqrt(deviations * count / (count - 1));
+        double spread = Bounds.Z * Math.sqrt(deviations * count / (count - 1));
         double perRow = Math.sqrt(1 - fraction) / count;
-        double low = mean - perRow * reach(spread, -shift, below, Math.max(-min / typical(), lopsided(below, above)));
-        double high = mean + perRow * reach(spread, shift, above, Math.max(max / typical(), lopsided(above, below)));
+        double low = mean - perRow * reach(FOR_AVERAGES, spread, -shift, lowTail(below));
+        double high = mean + perRow * reach(FOR_AVERAGES, spread, shift, highTail(above));
         // A few values of a long tail look like a few of a short one, so the side to which they lean is left open.
         if (count < FEW_VALUES && above > below) {
             high = Double.POSITIVE_INFINITY;
@@ -66,29 +98,30 @@ public record Moments(
         return new Bounds(min >= 0 ? Math.max(low, 0) : low, high);
     }
 
+    private double mean() {
+        return Math.max(min, Math.min(max, sum / count));
+    }
+
+    private Tail highTail(double step) {
+        return new Tail(step, max / typical(), mean() == min ? 1 : (max - mean()) / (mean() - min));
+    }
+
+    private Tail lowTail(double step) {
+        return new Tail(step, -min / typical(), mean() == max ? 1 : (mean() - min) / (max - mean()));
+    }
+
     private double typical() {
         return Math.pow(roots / nonZero, 2);
     }
 
-    /** Shows a tail that the values' distance from zero hides. Zeros pull the mean aside, but make no tail. */
-    private double lopsided(double thisSide, double otherSide) {
-        return otherSide == 0 ? 1 : (1 + thisSide / otherSide) * nonZero / count;
-    }
-
-    /** How far a total may be off on one side, whose extreme adds {@code step} and stands out by this factor. */
-    private double reach(double spread, double shift, double step, double standingOut) {
+    /** How far a total may be off on one side. */
+    private double reach(Weights weights, double spread, double shift, Tail tail) {
         if (nonZero < LEAST_VALUES) {
             return Double.POSITIVE_INFINITY;
         }
-        double tail = Math.log(Math.max(1, standingOut));
-        double unseen =
-                Math.max(0, step) * (LEAST_MULTIPLE + TAIL_WEIGHT * tail * tail / Math.pow(nonZero, ROWS_EXPONENT));
-        return unseen > DWARFS * magnitudes * Math.min(1, nonZero / FEW_VALUES)
+        double unseen = Math.max(0, tail.step) * weights.multiple(tail, nonZero, nonZero / count);
+        return unseen > DWARFS * magnitudes
                 ? Double.POSITIVE_INFINITY
                 : Math.max(0, Math.hypot(spread, unseen) + shift);
-    }
-
-    private static double studentQuantile(double degreesOfFreedom) {
-        return Bounds.Z + 2.4 / degreesOfFreedom + 3 / (degreesOfFreedom * degreesOfFreedom);
     }
 }

@@ -8,39 +8,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Prints the rows of the table in docs/analysts.md: the median error, the coverage, and the share of open intervals. */
 class IntervalCoverageTest {
     private static final double[] FRACTIONS = {1e-5, 1e-4, 1e-3, 1e-2};
-
-    private static Population population(String name) {
-        return new Population(
-                7,
-                1,
-                switch (name) {
-                    case "uniform" -> RandomGenerator::nextDouble;
-                    case "exponential" -> RandomGenerator::nextExponential;
-                    case "normal, both signs" -> random -> random.nextGaussian(0.5, 1);
-                    case "lognormal σ=1" -> random -> Math.exp(random.nextGaussian());
-                    case "lognormal σ=2" -> random -> Math.exp(2 * random.nextGaussian());
-                    case "lognormal σ=3" -> random -> Math.exp(3 * random.nextGaussian());
-                    case "Weibull k=0.5" -> random -> Math.pow(random.nextExponential(), 2);
-                    case "Pareto α=2" -> random -> Math.exp(random.nextExponential() / 2);
-                    case "Pareto α=1.5" -> random -> Math.exp(random.nextExponential() / 1.5);
-                    case "all unique" -> RandomGenerator::nextLong;
-                    case "30 values" -> random -> random.nextInt(30);
-                    case "100 rows a value" -> random -> random.nextInt(Population.ROWS / 100);
-                    case "Zipf over 50,000" -> random -> Math.floor(Math.pow(50_000, random.nextDouble()));
-                    case "Zipf over 5 million" -> random -> Math.floor(Math.pow(5e6, random.nextDouble()));
-                    default -> throw new IllegalArgumentException(name);
-                });
-    }
 
     private static List<Measurement> measure(
             String row,
@@ -71,7 +49,7 @@ class IntervalCoverageTest {
     void countsMeetTheTargetFromAFewRowsToHalfTheTable() {
         measure(
                         "count",
-                        population("uniform"),
+                        Distribution.UNIFORM.population(),
                         Population.ROWS,
                         FRACTIONS,
                         (sample, fraction) -> new Measurement.Trial(
@@ -89,68 +67,20 @@ class IntervalCoverageTest {
         }
     }
 
+    static Stream<Distribution> amounts() {
+        return Stream.concat(Distribution.FITTED.stream(), Distribution.FRESH.stream());
+    }
+
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "uniform",
-                "exponential",
-                "normal, both signs",
-                "lognormal σ=1",
-                "lognormal σ=2",
-                "lognormal σ=3",
-                "Weibull k=0.5",
-                "Pareto α=2",
-                "Pareto α=1.5"
-            })
-    void sumsAndAveragesMeetTheTargetFromAHundredRows(String distribution) {
-        Population population = population(distribution);
-        for (List<Measurement> cells : sumsAndAverages(distribution, population)) {
-            assertThat(cells.getFirst().coverage()).isGreaterThanOrEqualTo(0.93);
-            cells.subList(1, cells.size()).forEach(IntervalCoverageTest::assertMeetsTarget);
+    @MethodSource("amounts")
+    void sumsAndAveragesHoldTheTruthAndAreNotMuchWiderThanTheyNeedBe(Distribution distribution) {
+        for (List<Measurement> cells : sumsAndAverages(distribution.name(), distribution.population())) {
+            assertThat(cells).allMatch(cell -> cell.coverage() >= distribution.leastCoverage());
+            assertThat(cells.subList(1, cells.size()))
+                    .allMatch(cell -> cell.normalCoverage() < 0.93 || cell.width() <= 2)
+                    .allMatch(cell ->
+                            cell.coverage() <= 0.99 || cell.open() >= 0.1 || distribution.leastCoverage() < 0.93);
         }
-    }
-
-    /** The formulas were not fitted to these. A floor under the target's 93% records a known miss. */
-    @ParameterizedTest
-    @CsvSource(delimiter = ';', textBlock = """
-            geometric;                  0.93
-            Laplace, both signs;        0.93
-            two humps;                  0.84
-            flag, 10% set;              0.93
-            flag, 99.5% set;            0.93
-            exponential, 70% zeros;     0.93
-            log-logistic β=2;           0.93
-            lognormal σ=2.5;            0.93
-            Weibull k=0.3;              0.93
-            Pareto α=1.8;               0.93
-            Pareto α=1.3;               0.88
-            1 row in 500 is 100 times larger; 0.78
-            """)
-    void sumsAndAveragesOfOtherDistributionsKeepTheirCoverage(String distribution, double floor) {
-        assertThat(sumsAndAverages(distribution, heldOut(distribution)))
-                .allSatisfy(cells -> assertThat(cells).allMatch(cell -> cell.coverage() >= floor));
-    }
-
-    private static Population heldOut(String name) {
-        return new Population(
-                20_270,
-                20_271,
-                switch (name) {
-                    case "geometric" -> random -> Math.floor(4 * random.nextExponential());
-                    case "Laplace, both signs" -> random -> 1 + random.nextExponential() - random.nextExponential();
-                    case "two humps" -> random -> random.nextGaussian(random.nextInt(5) == 0 ? 100 : 10, 2);
-                    case "flag, 10% set" -> random -> random.nextInt(10) == 0 ? 1 : 0;
-                    case "flag, 99.5% set" -> random -> random.nextInt(200) == 0 ? 0 : 1;
-                    case "exponential, 70% zeros" -> random -> random.nextInt(10) < 7 ? 0 : random.nextExponential();
-                    case "log-logistic β=2" -> random -> Math.sqrt(Math.expm1(random.nextExponential()));
-                    case "lognormal σ=2.5" -> random -> Math.exp(2.5 * random.nextGaussian());
-                    case "Weibull k=0.3" -> random -> Math.pow(random.nextExponential(), 1 / 0.3);
-                    case "Pareto α=1.8" -> random -> Math.exp(random.nextExponential() / 1.8);
-                    case "Pareto α=1.3" -> random -> Math.exp(random.nextExponential() / 1.3);
-                    case "1 row in 500 is 100 times larger" ->
-                        random -> random.nextExponential() * (random.nextInt(500) == 0 ? 100 : 1);
-                    default -> throw new IllegalArgumentException(name);
-                });
     }
 
     private static List<List<Measurement>> sumsAndAverages(String distribution, Population population) {
@@ -180,7 +110,7 @@ class IntervalCoverageTest {
     @ParameterizedTest
     @ValueSource(doubles = {0.5, 0.9, 0.99})
     void quantilesMeetTheTarget(double quantile) {
-        Population population = population("lognormal σ=2");
+        Population population = Distribution.LOGNORMAL.population();
         measure(
                         "quantile " + quantile + ", lognormal σ=2",
                         population,
@@ -199,9 +129,9 @@ class IntervalCoverageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"all unique", "30 values", "100 rows a value", "Zipf over 50,000", "Zipf over 5 million"})
-    void distinctCountsAreBoundedWhateverTheDistribution(String distribution) {
-        Population population = population(distribution);
+    @FieldSource("io.minitable.sql.statistics.Distribution#LABELS")
+    void distinctCountsAreBoundedWhateverTheDistribution(Distribution distribution) {
+        Population population = distribution.population();
         List<Measurement> cells = measure(
                 "distinct, " + distribution,
                 population,

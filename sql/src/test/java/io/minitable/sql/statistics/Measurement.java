@@ -62,7 +62,7 @@ record Measurement(double coverage, double open, double error, double normalCove
     @Override
     public String toString() {
         String cell = String.format(
-                Locale.ROOT, error < 0.1 ? "±%.1f%%, %.0f%%" : "±%.0f%%, %.0f%%", 100 * error, 100 * coverage);
+                Locale.ROOT, error < 0.1 ? "±%.1f%%, %.1f%%" : "±%.0f%%, %.1f%%", 100 * error, 100 * coverage);
         if (normalCoverage >= 0.93 && width > 2 && open < 0.5) {
             cell += String.format(Locale.ROOT, ", %.1f× wide", width);
         }

@@ -1,0 +1,134 @@
+package io.minitable.acceptance.queries;
+
+import static java.lang.Math.exp;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.acceptance.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/**
+ * Compares estimates and their bounds with the source's answers, and prints the rows of the table in docs/analysts.md.
+ * Each group of rows is one trial. No formula was fitted to these columns.
+ */
+class CoverageThroughSqlTest {
+    private static final int GROUPS = Integer.getInteger("coverage.groups", 200);
+    private static final int GROUP_ROWS = Integer.getInteger("coverage.rows", 500);
+    private static final List<String> RATES =
+            List.of(System.getProperty("coverage.rates", "4%,50%").split(",", -1));
+    private static final long SEED = Long.getLong("coverage.seed", 1);
+    private static final TestCluster cluster = TestCluster.shared();
+
+    /** A side that is open is infinite. */
+    private record Trial(double truth, double estimate, double low, double high) {}
+
+    @BeforeAll
+    static void load() throws SQLException, IOException {
+        cluster.execute("""
+                CREATE TABLE trials (trial int, id bigint, score float8, bytes bigint, links int, gain float8, host int,
+                    visitor int, PRIMARY KEY (trial, id))""");
+        var random = new SplittableRandom(SEED);
+        try (Connection connection = cluster.connect()) {
+            for (int first = 0; first < GROUPS; first += 20) {
+                String rows = IntStream.range(first * GROUP_ROWS, Math.min(first + 20, GROUPS) * GROUP_ROWS)
+                        .mapToObj(row -> row(row / GROUP_ROWS, random))
+                        .collect(joining());
+                connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY trials FROM STDIN CSV", new StringReader(rows));
+            }
+        }
+        cluster.createSamples("trials", RATES.getLast());
+    }
+
+    private static String row(int trial, RandomGenerator random) {
+        double score = Math.sqrt(random.nextDouble());
+        long bytes = (long) exp(random.nextGaussian(9, 1.7));
+        int links = (int) Math.min(1e9, 3 * Math.expm1(random.nextExponential() / 1.45));
+        double gain = 2 + random.nextGaussian() * exp(random.nextGaussian(0, 0.7));
+        int host = (int) Math.pow(GROUP_ROWS, random.nextDouble());
+        int visitor = random.nextInt(GROUP_ROWS / 5);
+        return List.of(trial, random.nextLong(), score, bytes, links, gain, host, visitor).stream()
+                .map(String::valueOf)
+                .collect(joining(",", "", "\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "count(*)",
+                "count(*) FILTER (WHERE score < 0.3)",
+                "sum(score)",
+                "sum(gain)",
+                "sum(bytes)",
+                "sum(links)",
+                "avg(score)",
+                "avg(gain)",
+                "avg(bytes)",
+                "avg(links)",
+                "percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes)",
+                "percentile_cont(0.95) WITHIN GROUP (ORDER BY bytes)",
+                "count(DISTINCT host)",
+                "count(DISTINCT visitor)"
+            })
+    void boundsHoldTheSourcesAnswer(String aggregate) throws SQLException {
+        String sql = "SELECT trial, %1$s, minitable_low(%1$s), minitable_high(%1$s) FROM trials GROUP BY 1 ORDER BY 1"
+                .formatted(aggregate);
+        List<List<Trial>> cells = new ArrayList<>();
+        try (Analyst analyst = new Analyst(cluster, 0, "SET minitable.max_staleness = '1h'")) {
+            List<List<String>> truths = analyst.run(sql);
+            for (String rate : RATES) {
+                analyst.run("SET minitable.sample = '" + rate + "'");
+                cells.add(
+                        analyst.run(sql).stream().map(row -> trial(row, truths)).toList());
+            }
+        }
+        System.out.println(cells.stream()
+                .map(CoverageThroughSqlTest::describe)
+                .collect(joining(" | ", "| `" + aggregate + "` | ", " |")));
+        // The target, less two standard errors of so few trials.
+        double least = 0.93 - 2 * Math.sqrt(0.93 * 0.07 / GROUPS);
+        assertThat(cells).allSatisfy(trials -> assertThat(coverage(trials)).isGreaterThan(least));
+    }
+
+    private static Trial trial(List<String> row, List<List<String>> truths) {
+        return new Trial(
+                Double.parseDouble(truths.get(Integer.parseInt(row.getFirst())).get(1)),
+                Double.parseDouble(row.get(1)),
+                row.get(2) == null ? Double.NEGATIVE_INFINITY : Double.parseDouble(row.get(2)),
+                row.get(3) == null ? Double.POSITIVE_INFINITY : Double.parseDouble(row.get(3)));
+    }
+
+    private static double coverage(List<Trial> trials) {
+        return share(trials, trial -> trial.low <= trial.truth && trial.truth <= trial.high);
+    }
+
+    private static double share(List<Trial> trials, Predicate<Trial> test) {
+        return (double) trials.stream().filter(test).count() / trials.size();
+    }
+
+    private static String describe(List<Trial> trials) {
+        double[] errors = trials.stream()
+                .mapToDouble(trial -> Math.abs(trial.estimate / trial.truth - 1))
+                .sorted()
+                .toArray();
+        double open = share(trials, trial -> Double.isInfinite(trial.high - trial.low));
+        return String.format(Locale.ROOT, "±%.1f%%, %.1f%%", 100 * errors[errors.length / 2], 100 * coverage(trials))
+                + (open < 0.005 ? "" : String.format(Locale.ROOT, " (%.0f%% open)", 100 * open));
+    }
+}
