@@ -61,10 +61,6 @@ final class Routes {
             return tablet;
         }
 
-        KeyRange keys() {
-            return keys;
-        }
-
         NodeRef target() {
             return tablet.getReplicas(target);
         }

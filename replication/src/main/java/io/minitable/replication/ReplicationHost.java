@@ -4,7 +4,6 @@ import io.minitable.protocol.GroupMembers;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.group.Host;
 import io.minitable.rpc.Environment;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,9 +52,6 @@ public interface ReplicationHost<R> {
 
     /** Whether the disk is so full that users' writes should be refused. */
     boolean isDiskFull();
-
-    /** A moving average of the time that the log takes to write and sync. */
-    Duration syncLatency();
 
     /** Stops every replica at once, and completes when the log says that they stopped cleanly. */
     CompletableFuture<Void> shutDown();

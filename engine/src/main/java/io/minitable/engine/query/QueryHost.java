@@ -107,11 +107,6 @@ public final class QueryHost {
         }
     }
 
-    /** Stops every query. */
-    public void stopAll() {
-        queries.values().forEach(query -> query.stop(SqlState.UNAVAILABLE.error("the server is shutting down")));
-    }
-
     private MinitableException overloaded(String what) {
         refused.increment();
         return SqlState.OVERLOADED.error("a server has too many open " + what, "Try again shortly.");

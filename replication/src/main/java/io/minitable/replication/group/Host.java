@@ -195,11 +195,6 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
-    public Duration syncLatency() {
-        return surroundings.sharedLog().syncLatency();
-    }
-
-    @Override
     public CompletableFuture<Void> shutDown() {
         closed = true;
         List<CompletableFuture<Void>> stopped = List.copyOf(replicas.values()).stream()

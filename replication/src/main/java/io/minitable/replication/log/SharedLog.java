@@ -44,7 +44,6 @@ public final class SharedLog {
     private long unsyncedBytes;
     private long cachedBytes;
     private long freeBytes;
-    private long syncNanos;
     private long writingSinceNanos;
 
     SharedLog(Environment environment, String name, LogLimits limits, Segments segments) {
@@ -110,10 +109,6 @@ public final class SharedLog {
     /** Whether one write has been under way for so long that the disk seems to hang. */
     public boolean isStalled() {
         return writing && environment.loop().nanoTime() - writingSinceNanos > STALL.toNanos();
-    }
-
-    public Duration syncLatency() {
-        return Duration.ofNanos(syncNanos);
     }
 
     /** Measures the free space again, in the background. */
@@ -217,7 +212,6 @@ public final class SharedLog {
                 .thenRun(() -> {
                     long nanos = environment.loop().nanoTime() - writingSinceNanos;
                     syncTimer.record(nanos, TimeUnit.NANOSECONDS);
-                    syncNanos += (nanos - syncNanos) / 16;
                     syncedPosition = endPosition;
                     unsyncedBytes -= bytes;
                     writing = !unwritten.isEmpty();

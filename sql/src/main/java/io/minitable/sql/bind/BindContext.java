@@ -9,7 +9,6 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
@@ -114,7 +113,7 @@ final class BindContext implements Typing.Session {
 
     /** A result column shows a {@code regclass} and its like by name. */
     Scalar forClient(Scalar value) {
-        return Coercions.isNamedOid(value.type().kind()) ? typing.convert(value, SqlType.TEXT) : typing.resolved(value);
+        return value.type().kind().isObjectName() ? typing.convert(value, SqlType.TEXT) : typing.resolved(value);
     }
 
     Relation.Scan scan(Table table, @Nullable BigDecimal samplePercent) {

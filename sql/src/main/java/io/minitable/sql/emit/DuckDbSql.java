@@ -3,7 +3,6 @@ package io.minitable.sql.emit;
 import io.minitable.sql.function.Literals;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.function.Function;
@@ -29,9 +28,5 @@ public final class DuckDbSql {
 
     public static String type(SqlType type) {
         return Literals.type(type);
-    }
-
-    public static String literal(Constant constant) {
-        return Literals.of(constant);
     }
 }

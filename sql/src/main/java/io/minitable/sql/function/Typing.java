@@ -194,9 +194,9 @@ public final class Typing {
         } else if (value instanceof Scalar.Parameter parameter && from == PgType.UNKNOWN) {
             session.infer(parameter.number(), type.kind());
             return new Scalar.Parameter(parameter.number(), type);
-        } else if (Coercions.isNamedOid(type.kind()) && (from == PgType.UNKNOWN || Coercions.isString(from))) {
+        } else if (type.kind().isObjectName() && (from == PgType.UNKNOWN || Coercions.isString(from))) {
             return session.callRoutine(type.kind().catalogName() + "in", convert(value, SqlType.TEXT));
-        } else if (Coercions.isNamedOid(from) && Coercions.isString(type.kind())) {
+        } else if (from.isObjectName() && Coercions.isString(type.kind())) {
             return convert(session.callRoutine(from.catalogName() + "out", value), type);
         }
         if (from == PgType.UNKNOWN && (type.is(PgType.JSON) || type.is(PgType.JSONB))) {

@@ -54,11 +54,6 @@ public final class Coercions {
         return PREFERRED.contains(type);
     }
 
-    /** An oid that is read and printed as the name of its object. */
-    public static boolean isNamedOid(PgType type) {
-        return type == REGCLASS || type == REGTYPE || type == REGPROC || type == REGNAMESPACE;
-    }
-
     public static boolean allows(Context context, PgType from, PgType to) {
         return needed(from, to).compareTo(context) <= 0;
     }
@@ -72,9 +67,11 @@ public final class Coercions {
             return to == REGCLASS ? Context.IMPLICIT : Context.EXPLICIT;
         } else if (from.isArray() && to.isArray()) {
             return to.isVector() ? Context.NEVER : needed(from.element(), to.element());
-        } else if (to == OID || isNamedOid(to)) {
-            return SqlType.of(from).isInteger() || from == OID || isNamedOid(from) ? Context.IMPLICIT : Context.NEVER;
-        } else if (from == OID || isNamedOid(from)) {
+        } else if (to == OID || to.isObjectName()) {
+            return SqlType.of(from).isInteger() || from == OID || from.isObjectName()
+                    ? Context.IMPLICIT
+                    : Context.NEVER;
+        } else if (from == OID || from.isObjectName()) {
             return to == INT4 || to == INT8 ? Context.ASSIGNMENT : Context.NEVER;
         }
         return betweenValues(from, to);

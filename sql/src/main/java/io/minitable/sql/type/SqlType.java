@@ -69,11 +69,6 @@ public record SqlType(PgType kind, int precision, int scale) {
         return kind == PgType.NUMERIC && precision == 0;
     }
 
-    /** The modifier for a row description: -1 for none, as for a numeric whose digits are not bounded. */
-    public int modifier() {
-        return isFixedNumeric() && precision < MAX_DIGITS ? (precision << 16 | scale) + 4 : -1;
-    }
-
     public int wholeDigits() {
         return precision - scale;
     }
