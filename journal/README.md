@@ -1,0 +1,53 @@
+# The design journal
+
+Each page has one decision: the problem, the options with their figures, and the guesses that were wrong. A page is true of
+the commits that it names. For today's product and figures, see [the manual](../README.md#documentation).
+
+**Keeping samples exact**
+
+- [What a tablet sends next to a replica that is behind](closing-gaps.md)
+- [The key order of the change log](change-log-layout.md)
+- [Timestamps and ages without a trusted date](cluster-clock.md)
+- [Where an answer's age comes from](tick-interval.md)
+- [Comparing source and sample without stopping writes](audit.md)
+
+**Replication and placement**
+
+- [How much of replication the library does](replication-on-microraft.md)
+- [Rejoining with an old or empty disk](disks-that-forget.md)
+- [What a sync of the shared log costs](log-syncs.md)
+- [Which servers hold a tablet together](copysets.md)
+- [The controllers' work at 1,000 servers](controllers-at-scale.md)
+- [One bad machine and the watermark](bad-machines.md)
+
+**Writes and storage**
+
+- [How the client orders, batches and retries](client-batching.md)
+- [Writes through SQL](sql-writes.md)
+- [The layout in RocksDB, and the cost of a write](storage-layout.md)
+- [Corrupt files and full disks](storage-faults.md)
+
+**The sample store**
+
+- [The layout of a shard](sample-store.md)
+- [Refreshing a panel instead of scanning again](refresh.md)
+- [DuckDB through its JDBC driver](duckdb-driver.md)
+- [A wrong count when memory ran out](memory-shortage.md)
+
+**SQL and estimates**
+
+- [Which parser](sql-parser.md)
+- [The PostgreSQL protocol and catalogs](sql-protocol.md)
+- [PostgreSQL's answers from DuckDB](postgres-answers-from-duckdb.md)
+- [What runs on a shard, and what on the gateway](query-splitting.md)
+- [Intervals that hold on skewed data](intervals.md)
+- [Keeping a greedy query from failing its neighbours](gateway-memory.md)
+
+**Testing and measuring**
+
+- [The whole-system simulator](simulator.md)
+- [Checking every dashboard answer](checker.md)
+- [A second checker, and what it broke](independent-check.md)
+- [The first version that ran end to end](baseline.md)
+- [That version against a tuned one](baseline-against-tuned.md)
+- [Runs on many machines](real-machines.md)
