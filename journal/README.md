@@ -3,6 +3,9 @@
 Each page has one decision: the problem, the options with their figures, and the guesses that were wrong. A page is true of
 the commits that it names. For today's product and figures, see [the manual](../README.md#documentation).
 
+The *prototypes* were small experiments that came before this code. The *design*, the *interface* and the *targets* are the
+specification that it was built to. None of them is in this repository.
+
 **Keeping samples exact**
 
 - [What a tablet sends next to a replica that is behind](closing-gaps.md)

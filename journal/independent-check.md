@@ -6,7 +6,7 @@ real local clusters. It then made one fix of its own, marked below, which nobody
 
 ## The problem
 
-`minitable workload` and `check` already judged the four promises, but their authors also wrote the servers, and they
+`minitable workload` and `check` already judged the promises, but their authors also wrote the servers, and they
 leave gaps. Reading `lab/check` showed these:
 
 - Only the Java client writes. Nothing recorded SQL writes under faults: counters, conditions, statements of many rows,

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Promise 4, second half: an age is never understated, and a read past its limit is refused or marked. This trusts no
+ * Promises 4 and 5: an age is never understated, and a read past its limit is refused or marked. This trusts no
  * server's clock. If a read does not show a write that was acknowledged some time before it began, then it is at least
  * that old.
  */

@@ -13,7 +13,8 @@ import picocli.CommandLine.Parameters;
 /** {@code minitable check}. */
 @Command(
         name = "check",
-        description = "Check a recorded history against the four promises. Exits with 1 if it breaks one.")
+        description =
+                "Check a recorded history against the promises in docs/guarantees.md. Exits with 1 if it breaks one.")
 public final class CheckCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "DIR", description = "The folders that the workload wrote.")
     private List<Path> dirs = List.of();

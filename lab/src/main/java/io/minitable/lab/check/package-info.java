@@ -1,5 +1,5 @@
 /**
- * Judges a history against the four promises. It knows only what clients sent and got back, and shares no logic with
+ * Judges a history against the promises. It knows only what clients sent and got back, and shares no logic with
  * the servers.
  *
  * <p>Commit timestamps put each key's writes in order, and {@link io.minitable.lab.check.SourceCheck} proves that order
