@@ -50,8 +50,10 @@ simulator, with 300 tablet servers, 6,000 tablets and 6 shards on 6 sample serve
 | a sample server: peers; messages a second | 301; 11,777 | 101; 4,082 |
 | a tablet server: peers; messages a second | 12; 523 | 9; 381 |
 
-The cost is that a hot range of keys starts on 7 servers instead of all, and that moves wear the order down, as they ignore keys.
-Neither has been measured. Dealing servers in the order of their load leaves the last teams on the last few hosts, when a host
+One cost, not measured, is that a hot range of keys starts on 7 servers instead of all. The other is that moves ignore keys. On
+the planners alone, doubling from 300 servers left each with replicas in 3.9 of 20 shards, and at most 10.
+
+Dealing servers in the order of their load leaves the last teams on the last few hosts, when a host
 has several servers, so the hosts with the most servers left go first.
 
 It also had an effect that nobody foresaw, which `ScaleRunTest` caught. Two shards on one sample server now wait for different

@@ -46,6 +46,24 @@ class PlacementTest {
     }
 
     @Test
+    void aDoubledClusterStillKeepsEachServerToAFewShards() {
+        int tabletsInAShard = 240;
+        cluster.addServers(300)
+                .createTablets(20 * tabletsInAShard)
+                .addServers(300)
+                .settle();
+
+        IntSummaryStatistics shards = cluster.layout().holders().stream()
+                .mapToInt(holder -> (int) holder.tabletIds.stream()
+                        .map(id -> (id - 1) / tabletsInAShard)
+                        .distinct()
+                        .count())
+                .summaryStatistics();
+
+        assertThat(shards.getAverage()).isLessThan(5);
+    }
+
+    @Test
     void laterTablesKeepToTheTeamsOfTheFirst() {
         cluster.addServers(70).createTablets(560).createTablets(280).createTablets(10);
 
