@@ -24,6 +24,10 @@ public record Moments(
         double max) {
     private static final double SKEW_SHIFT = 0.75;
     private static final double DWARFS = 5.5;
+
+    /** A side with no tail is drawn in further when values are few, or it would hardly ever be wrong. */
+    private static final double BARE_SIDE_SHIFT = 1.2;
+
     private static final double FEW_VALUES = 20;
     private static final int LEAST_VALUES = 3;
 
@@ -87,7 +91,8 @@ public record Moments(
         double shift = deviations == 0 ? 0 : SKEW_SHIFT * Math.clamp(skew / deviations, -below, above);
         double spread = Bounds.Z * Math.sqrt(deviations * count / (count - 1));
         double perRow = Math.sqrt(1 - fraction) / count;
-        double low = mean - perRow * reach(FOR_AVERAGES, spread, -shift, lowTail(below));
+        boolean hasNoLowTail = count < FEW_VALUES && above > below && min >= 0;
+        double low = mean - perRow * reach(FOR_AVERAGES, spread, -shift, lowTail(hasNoLowTail ? 0 : below));
         double high = mean + perRow * reach(FOR_AVERAGES, spread, shift, highTail(above));
         // A few values of a long tail look like a few of a short one, so the side to which they lean is left open.
         if (count < FEW_VALUES && above > below) {
@@ -120,8 +125,9 @@ public record Moments(
             return Double.POSITIVE_INFINITY;
         }
         double unseen = Math.max(0, tail.step) * weights.multiple(tail, nonZero, nonZero / count);
+        double shiftWeight = tail.step > 0 ? 1 : 1 + BARE_SIDE_SHIFT / Math.sqrt(nonZero);
         return unseen > DWARFS * magnitudes
                 ? Double.POSITIVE_INFINITY
-                : Math.max(0, Math.hypot(spread, unseen) + shift);
+                : Math.max(0, Math.hypot(spread, unseen) + shiftWeight * shift);
     }
 }
