@@ -25,7 +25,7 @@ final class SendTurns {
 
     SendTurns(Loop loop) {
         this.loop = loop;
-        this.pace = new Pace(loop, () -> intervalNanos);
+        this.pace = Pace.spaced(loop, () -> intervalNanos);
     }
 
     void atNextTurn(Runnable send) {

@@ -1,6 +1,7 @@
 package io.minitable.core;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +20,8 @@ public final class Settings {
     private static final Pattern QUANTITY = Pattern.compile("(\\d+) ?([a-z]*)");
     private static final Map<String, Long> BYTES =
             Map.of("", 1L, "b", 1L, "kb", 1L << 10, "mb", 1L << 20, "gb", 1L << 30);
-    private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1_000L, "min", 60_000L, "h", 3_600_000L);
+    private static final Map<String, Long> MICROS =
+            Map.of("us", 1L, "ms", 1_000L, "s", 1_000_000L, "min", 60_000_000L, "h", 3_600_000_000L);
     private static final Map<String, Boolean> FLAGS = Map.of("on", true, "true", true, "off", false, "false", false);
 
     private final Map<String, String> values;
@@ -51,7 +53,10 @@ public final class Settings {
 
     public Duration duration(String name, Duration fallback) {
         return read(
-                name, fallback, "a time such as 100ms, 5s or 2min", text -> Duration.ofMillis(quantity(text, MILLIS)));
+                name,
+                fallback,
+                "a time such as 100ms, 5s or 2min",
+                text -> Duration.of(quantity(text, MICROS), ChronoUnit.MICROS));
     }
 
     /** The names that were given and never read. */

@@ -45,9 +45,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
     @Option(names = "--rows", description = "Loaded before anything is measured.")
     int rows = 5_000_000;
 
-    @Option(
-            names = "--mutations",
-            description = "Written in batches of 100 in each round, with a sample and again without.")
+    @Option(names = "--mutations", description = "Written in batches of 100 in each round.")
     int mutations = 1_000_000;
 
     @Option(names = "--singles", description = "Written one at a time in each round.")
@@ -55,6 +53,11 @@ public final class WriteBenchCommand implements Callable<Integer> {
 
     @Option(names = "--rounds")
     int rounds = 3;
+
+    @Option(
+            names = "--sample-cycles",
+            description = "How often Minitable's sample is then dropped and made, to find what it costs the writes.")
+    private int sampleCycles = 10;
 
     @Option(names = "--sessions", description = "Clients, each of which waits for its answer.")
     int sessions = 32;
@@ -83,21 +86,33 @@ public final class WriteBenchCommand implements Callable<Integer> {
             throw SqlState.CONFIGURATION_ERROR.error(
                     "every count must be positive, with at least 1,000 rows for each session");
         }
+        if (sampleCycles < 0 || sampleCycles == 1) {
+            throw SqlState.CONFIGURATION_ERROR.error("--sample-cycles must be 0, or at least 2");
+        }
         System.out.println("seed " + seed);
         Path scratch = dir.toAbsolutePath()
                 .resolve("bench-writes-" + ProcessHandle.current().pid());
         WriteTrial.Result ours = onlyPostgres
                 ? null
-                : run("Minitable", new MinitableContender(scratch.resolve("minitable"), basePort, settings), scratch);
+                : run(
+                        "Minitable",
+                        new MinitableContender(scratch.resolve("minitable"), basePort, settings),
+                        scratch,
+                        sampleCycles);
         WriteTrial.Result theirs = postgres == null
                 ? null
                 : run(
                         "PostgreSQL",
                         new PostgresContender(postgres.toAbsolutePath(), scratch, basePort, rows, postgresSettings),
-                        scratch);
+                        scratch,
+                        0);
         if (ours != null && theirs != null) {
             System.out.printf("%n%-40s %10s %10s %7s%n", "", "Minitable", "PostgreSQL", "ratio");
-            compare("mutations a CPU-second, batches of 100", ours, theirs, WriteTrial.Result::batchedPerCpuSecond);
+            compare(
+                    "mutations a CPU-second, batches of 100",
+                    ours,
+                    theirs,
+                    result -> result.batched().perCpuSecond());
             compare(
                     "mutations a CPU-second, one at a time",
                     ours,
@@ -108,11 +123,6 @@ public final class WriteBenchCommand implements Callable<Integer> {
                     ours,
                     theirs,
                     result -> result.batched().perSecond());
-            compare(
-                    "  the same without the sample",
-                    ours,
-                    theirs,
-                    result -> result.unsampled().perSecond());
             compare(
                     "mutations a second, one at a time",
                     ours,
@@ -144,19 +154,16 @@ public final class WriteBenchCommand implements Callable<Integer> {
         }));
     }
 
-    private WriteTrial.Result run(String name, Contender contender, Path scratch)
+    private WriteTrial.Result run(String name, Contender contender, Path scratch, int cycles)
             throws IOException, SQLException, InterruptedException {
         System.out.println(name);
         stopAtExit(contender);
         try (contender;
                 WriteTrial trial = new WriteTrial(contender, this)) {
-            WriteTrial.Result result = trial.run();
+            WriteTrial.Result result = trial.run(cycles);
             System.out.printf(
-                    "  in all: %,.0f a CPU-second in batches, %,.0f singly; the sample costs %.1f%% of the throughput; backfill %.2f s%n",
-                    result.batchedPerCpuSecond(),
-                    result.single().perCpuSecond(),
-                    100 * (1 - result.batched().perSecond() / result.unsampled().perSecond()),
-                    result.medianBackfillSeconds());
+                    "  in all: %,.0f a CPU-second in batches, %,.0f singly; backfill %.2f s%n",
+                    result.batched().perCpuSecond(), result.single().perCpuSecond(), result.medianBackfillSeconds());
             return result;
         } finally {
             if (Files.exists(scratch)) {

@@ -10,21 +10,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 
 /** Puts one contender through all the phases, and prints a line for each. */
 final class WriteTrial implements AutoCloseable {
-    private static final int BATCH = 100;
+    static final int BATCH = 100;
+
+    /** How many of the phases of a {@link SampleCost} write as much as a round. */
+    private static final int PHASES_IN_A_ROUND = 25;
+
     private static final int SAMPLE_CHECKS = 5;
 
     private final Contender contender;
     private final WriteBenchCommand plan;
-    private final List<EditStream> streams = new ArrayList<>();
-    private final List<Contender.Session> sessions = new ArrayList<>();
+    private final Writers writers = new Writers();
 
     record Phase(long mutations, double seconds, double cpuSeconds) {
         Phase plus(Phase other) {
@@ -41,81 +39,53 @@ final class WriteTrial implements AutoCloseable {
     }
 
     /** The phases are summed over the rounds, since a large compaction or vacuum falls in only some of them. */
-    record Result(Phase unsampled, Phase batched, Phase single, double medianBackfillSeconds) {
-        /** With and without the sample together: either alone may have missed the large compactions. */
-        double batchedPerCpuSecond() {
-            return batched.plus(unsampled).perCpuSecond();
-        }
-    }
+    record Result(Phase batched, Phase single, double medianBackfillSeconds) {}
 
     WriteTrial(Contender contender, WriteBenchCommand plan) {
         this.contender = contender;
         this.plan = plan;
     }
 
-    Result run() throws IOException, SQLException, InterruptedException {
+    Result run(int sampleCycles) throws IOException, SQLException, InterruptedException {
         Crawl crawl = new Crawl(plan.seed, plan.rows);
         contender.start(crawl);
-        for (int session = 0; session < plan.sessions; session++) {
-            streams.add(new EditStream(crawl, plan.seed, session, plan.sessions, plan.rows / plan.sessions));
-            sessions.add(contender.openSession());
-        }
+        writers.open(contender, crawl, plan);
         phase("load", plan.rows, BATCH);
         contender.createSample();
         phase("warm-up, batches", plan.mutations / 2, BATCH);
         phase("warm-up, singly", plan.singles / 2, 1);
-        Phase unsampled = new Phase(0, 0, 0);
-        Phase batched = unsampled;
-        Phase single = unsampled;
+        Phase batched = new Phase(0, 0, 0);
+        Phase single = batched;
         List<Double> backfills = new ArrayList<>();
         for (int round = 0; round < plan.rounds; round++) {
-            // Half before and half after, so that the table's growth favours neither.
-            batched = batched.plus(phase("batches", plan.mutations / 2, BATCH));
-            contender.dropSample();
-            unsampled = unsampled.plus(phase("batches, no sample", plan.mutations, BATCH));
-            backfills.add(backfill());
-            batched = batched.plus(phase("batches", plan.mutations / 2, BATCH));
+            batched = batched.plus(phase("batches", plan.mutations, BATCH));
             single = single.plus(phase("singly", plan.singles, 1));
+            contender.dropSample();
+            backfills.add(backfill());
+        }
+        if (sampleCycles > 0) {
+            new SampleCost(contender, writers, plan.mutations / PHASES_IN_A_ROUND).measure(sampleCycles);
         }
         verify();
-        return new Result(unsampled, batched, single, Quantiles.median().compute(backfills));
+        return new Result(batched, single, Quantiles.median().compute(backfills));
     }
 
     private Phase phase(String name, int mutations, int batch) throws InterruptedException {
         ServerCpu.awaitQuiet(contender.servers());
         Map<String, Double> before = ServerCpu.seconds(contender.servers());
-        int batchesEach = Math.ceilDiv(mutations, batch * plan.sessions);
         long startNanos = System.nanoTime();
-        write(batchesEach, batch);
+        long written = writers.write(mutations, batch);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         ServerCpu.awaitQuiet(contender.servers());
         Map<String, Double> used = ServerCpu.seconds(contender.servers());
         used.replaceAll((job, after) -> after - before.getOrDefault(job, 0.0));
-        Phase phase = new Phase((long) batchesEach * batch * plan.sessions, seconds, ServerCpu.total(used));
+        Phase phase = new Phase(written, seconds, ServerCpu.total(used));
         System.out.printf(
                 "  %-20s %,9.0f a second %,8.0f a CPU-second; microseconds each:",
                 name, phase.perSecond(), phase.perCpuSecond());
         used.forEach((job, cpuSeconds) -> System.out.printf(" %s %.1f", job, cpuSeconds * 1e6 / phase.mutations()));
         System.out.println();
         return phase;
-    }
-
-    private void write(int batchesEach, int batch) throws InterruptedException {
-        List<Callable<Boolean>> writers = IntStream.range(0, plan.sessions)
-                .<Callable<Boolean>>mapToObj(session -> () -> {
-                    for (int i = 0; i < batchesEach; i++) {
-                        sessions.get(session).write(streams.get(session).next(batch));
-                    }
-                    return true;
-                })
-                .toList();
-        try (ExecutorService threads = Executors.newFixedThreadPool(plan.sessions)) {
-            for (Future<Boolean> writer : threads.invokeAll(writers)) {
-                if (writer.state() != Future.State.SUCCESS) {
-                    throw new IllegalStateException("a write failed", writer.exceptionNow());
-                }
-            }
-        }
     }
 
     private double backfill() throws SQLException {
@@ -127,10 +97,7 @@ final class WriteTrial implements AutoCloseable {
     }
 
     private void verify() throws SQLException, InterruptedException {
-        Fingerprint expected = streams.stream()
-                .map(EditStream::expected)
-                .reduce(Fingerprint::plus)
-                .orElseThrow();
+        Fingerprint expected = writers.expected();
         try (Connection connection = contender.connect()) {
             Fingerprint found = Fingerprint.of(connection, "docs");
             if (!found.equals(expected)) {
@@ -148,8 +115,6 @@ final class WriteTrial implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        for (Contender.Session session : sessions) {
-            session.close();
-        }
+        writers.close();
     }
 }

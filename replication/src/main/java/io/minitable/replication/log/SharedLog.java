@@ -51,8 +51,9 @@ public final class SharedLog {
         this.limits = limits;
         this.segments = segments;
         this.run = environment.random().nextLong() | 1;
-        this.pace = new Pace(
-                environment.loop(), environment.settings().duration("replication.sync_interval", Duration.ofMillis(1)));
+        this.pace = Pace.lingering(
+                environment.loop(),
+                environment.settings().duration("replication.sync_delay", Duration.ofNanos(300_000)));
         this.writer = environment.newWorker(name + "-log-write", 1);
         this.reader = environment.newWorker(name + "-log-read", 1);
         this.freeBytes = segments.freeBytes();
@@ -153,6 +154,8 @@ public final class SharedLog {
             writing = true;
             writingSinceNanos = environment.loop().nanoTime();
             pace.atNextTurn(this::write);
+        } else if (record.hasEntry()) {
+            pace.markBusy();
         }
         return add(record);
     }
@@ -216,8 +219,6 @@ public final class SharedLog {
                     unsyncedBytes -= bytes;
                     writing = !unwritten.isEmpty();
                     if (writing) {
-                        // Records came during this sync, so more will: let the next one take them all.
-                        pace.markBusy();
                         pace.atNextTurn(this::write);
                     }
                     wakeWaiters();

@@ -11,7 +11,6 @@ import io.minitable.rpc.Worker;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
@@ -63,7 +62,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
      */
     public static ProcessEnvironment start(
             NodeRef self, Settings settings, MeterRegistry meters, BiConsumer<String, Throwable> onHalt) {
-        EventLoop ioThread = new MultiThreadIoEventLoopGroup(1, threads("io"), NioIoHandler.newFactory()).next();
+        EventLoop ioThread = new MultiThreadIoEventLoopGroup(1, threads("io"), Transport.BEST.handlers()).next();
         ThreadLoop ioLoop = loopOn(ioThread, onHalt);
         Switchboard switchboard =
                 new Switchboard(ioThread, ioLoop, credentials(settings).orElse(null), meters);

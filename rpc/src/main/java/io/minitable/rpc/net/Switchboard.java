@@ -18,8 +18,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -67,7 +65,7 @@ final class Switchboard {
     void listen(InetSocketAddress address) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(ioThread)
-                .channel(NioServerSocketChannel.class)
+                .channel(Transport.BEST.listener())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(pipeline(
@@ -121,7 +119,7 @@ final class Switchboard {
     private void connect(OutboundConnection connection, InetSocketAddress address) {
         new Bootstrap()
                 .group(ioThread)
-                .channel(NioSocketChannel.class)
+                .channel(Transport.BEST.socket())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(pipeline(clientTls, () -> connection))
                 .connect(address)

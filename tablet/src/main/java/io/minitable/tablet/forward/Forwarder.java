@@ -49,7 +49,8 @@ public final class Forwarder {
         this.backfill = new Backfill(
                 context,
                 this::peers,
-                new Throttle(environment.loop(), settings.bytes("tablet.forward_snapshot_bytes_per_second", 32 << 20)));
+                new Throttle(
+                        environment.loop(), settings.bytes("tablet.forward_snapshot_bytes_per_second", 128 << 20)));
     }
 
     /** Reads its settings now, and starts on the environment's loop, which must be the tablets' own. */

@@ -8,7 +8,6 @@ import io.minitable.replication.ReplicaStatus;
 import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
-import io.minitable.rpc.Pace;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
@@ -26,12 +25,16 @@ public final class Proposer {
     private static final int ENTRY_BYTES = 512 << 10;
     private static final int WRITE_ENTRIES_IN_FLIGHT = 4;
     private static final int ENTRIES_IN_FLIGHT = 2 * WRITE_ENTRIES_IN_FLIGHT;
+
+    /** A request of this size is worth its messages and its syncs by itself, and waits for no turn. */
+    private static final int LARGE_BYTES = 64 << 10;
+
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
     private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<WriteResult> result) {}
 
     private final Loop loop;
-    private final Pace pace;
+    private final ProposalTurns turns;
     private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Replica replica;
@@ -40,9 +43,9 @@ public final class Proposer {
     private int entriesInFlight;
     private boolean drainScheduled;
 
-    Proposer(Loop loop, Pace pace, ClusterClock clock, StoreKeeper keeper, Replica replica) {
+    Proposer(Loop loop, ProposalTurns turns, ClusterClock clock, StoreKeeper keeper, Replica replica) {
         this.loop = loop;
-        this.pace = pace;
+        this.turns = turns;
         this.clock = clock;
         this.keeper = keeper;
         this.replica = replica;
@@ -56,6 +59,10 @@ public final class Proposer {
 
     void write(WriteRequest request, CompletableFuture<WriteResult> result) {
         waiting.addLast(new Waiting(request, loop.nanoTime(), result));
+        turns.track(result);
+        if (request.getSerializedSize() >= LARGE_BYTES) {
+            loop.execute(this::drain);
+        }
         drainSoon();
     }
 
@@ -90,7 +97,7 @@ public final class Proposer {
     private void drainSoon() {
         if (!drainScheduled && !waiting.isEmpty()) {
             drainScheduled = true;
-            pace.atNextTurn(() -> {
+            turns.atNextTurn(() -> {
                 drainScheduled = false;
                 drain();
             });
@@ -119,12 +126,17 @@ public final class Proposer {
     private void proposeWrites() {
         TabletCommand.Builder command = TabletCommand.newBuilder();
         List<Waiting> packed = new ArrayList<>();
-        for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
+        int bytes = 0;
+        while (bytes < ENTRY_BYTES && !waiting.isEmpty()) {
             packed.add(waiting.removeFirst());
             command.addWrites(packed.getLast().request());
             bytes += packed.getLast().request().getSerializedSize();
         }
-        propose(command).whenComplete((results, failure) -> {
+        CompletableFuture<List<WriteResult>> commit = propose(command);
+        if (bytes < LARGE_BYTES) {
+            turns.time(commit);
+        }
+        commit.whenComplete((results, failure) -> {
             for (int i = 0; i < packed.size(); i++) {
                 packed.get(i).result().complete(failure == null ? results.get(i) : resultOf(failure));
             }

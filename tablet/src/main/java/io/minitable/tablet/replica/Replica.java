@@ -15,7 +15,6 @@ import io.minitable.replication.StateMachine;
 import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
-import io.minitable.rpc.Pace;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.state.Formats;
@@ -40,11 +39,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
     private boolean retired;
 
-    Replica(Replicas replicas, Loop loop, Pace pace, ClusterClock clock, StoreKeeper keeper, Tablet tablet) {
+    Replica(Replicas replicas, Loop loop, ProposalTurns turns, ClusterClock clock, StoreKeeper keeper, Tablet tablet) {
         this.replicas = replicas;
         this.keeper = keeper;
         this.tablet = tablet;
-        this.proposer = new Proposer(loop, pace, clock, keeper, this);
+        this.proposer = new Proposer(loop, turns, clock, keeper, this);
     }
 
     public Tablet tablet() {
@@ -54,7 +53,6 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     /** The caller bounds what waits here. The future never fails. */
     public CompletableFuture<WriteResult> write(WriteRequest request) {
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
-        replicas.track(result);
         proposer.write(request, result);
         return result;
     }

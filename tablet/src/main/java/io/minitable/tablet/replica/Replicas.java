@@ -17,7 +17,6 @@ import io.minitable.replication.StateStore;
 import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
-import io.minitable.rpc.Pace;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.state.ChangeLog;
 import io.minitable.tablet.state.Formats;
@@ -48,12 +47,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final StoreKeeper keeper;
     private final Store store;
     private final TransferPace pace;
-    private final Pace proposalPace;
+    private final ProposalTurns turns;
     private final Worker sender;
     private final TreeMap<Long, Replica> byId = new TreeMap<>();
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
     private final TreeMap<Long, IncomingSnapshot> incoming = new TreeMap<>();
-    private int writesInHand;
     private Runnable changeListener = () -> {};
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
@@ -62,21 +60,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.keeper = keeper;
         this.store = keeper.store();
         this.pace = new TransferPace(environment, keeper, settings.transferBytesPerSecond());
-        this.proposalPace = new Pace(environment.loop(), settings.proposalInterval());
+        this.turns = new ProposalTurns(environment.loop(), clock, settings.proposalInterval());
         this.sender = environment.newWorker("tablet-snapshot", 1);
     }
 
     /** The listener hears of every new leader, member, split and seal. It must not call back into a group. */
     public void onChange(Runnable listener) {
         changeListener = listener;
-    }
-
-    /** Overlapping writes are the sign that waiting for more of them pays. */
-    void track(CompletableFuture<WriteResult> write) {
-        if (writesInHand++ > 0) {
-            proposalPace.markBusy();
-        }
-        write.thenRun(() -> writesInHand--);
     }
 
     void changed() {
@@ -133,7 +123,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     }
 
     Replica add(Tablet tablet) {
-        Replica replica = new Replica(this, environment.loop(), proposalPace, clock, keeper, tablet);
+        Replica replica = new Replica(this, environment.loop(), turns, clock, keeper, tablet);
         if (byId.put(tablet.id(), replica) != null) {
             throw environment.halt("tablet " + tablet.id() + " was made twice", new IllegalStateException());
         }

@@ -1,0 +1,22 @@
+package io.minitable.rpc.net;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Netty's native sockets where its library is at hand. The JDK's round every timer up to a whole millisecond. */
+record Transport(
+        IoHandlerFactory handlers,
+        Class<? extends ServerSocketChannel> listener,
+        Class<? extends SocketChannel> socket) {
+    static final Transport BEST = Epoll.isAvailable()
+            ? new Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
+            : new Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class, NioSocketChannel.class);
+}

@@ -1,0 +1,59 @@
+package io.minitable.tablet.replica;
+
+import io.minitable.rpc.ClusterClock;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.Pace;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * When a node's leaders propose. Busy nodes all do so at the same instants, so that one sync covers a node's own entries
+ * and those of its peers. While commits are slow, the interval doubles, which keeps the instants shared and lets an
+ * overloaded machine do less for each write.
+ */
+final class ProposalTurns {
+    private static final int MAX_STRETCH = 4;
+    private static final int SMOOTHING_ENTRIES = 64;
+
+    private final Loop loop;
+    private final long shortestNanos;
+    private final Pace pace;
+    private long commitNanos;
+    private int writesInHand;
+
+    ProposalTurns(Loop loop, ClusterClock clock, Duration shortestInterval) {
+        this.loop = loop;
+        this.shortestNanos = shortestInterval.toNanos();
+        this.pace = Pace.aligned(loop, this::intervalNanos, clock);
+    }
+
+    /** A turn leaves time for its entries to commit, and for their clients to send the next writes. */
+    private long intervalNanos() {
+        long nanos = shortestNanos;
+        while (nanos < commitNanos * 3 / 2 && nanos < MAX_STRETCH * shortestNanos) {
+            nanos *= 2;
+        }
+        return nanos;
+    }
+
+    /** Overlapping writes are the sign that waiting for more of them pays. */
+    void track(CompletableFuture<?> write) {
+        if (writesInHand++ > 0) {
+            pace.markBusy();
+        }
+        write.thenRun(() -> writesInHand--);
+    }
+
+    /** Notes how long an entry takes that is proposed now, and is so small that its size plays no part. */
+    void time(CompletableFuture<?> commit) {
+        long startNanos = loop.nanoTime();
+        commit.thenRun(() -> {
+            long tookNanos = Math.min(loop.nanoTime() - startNanos, 2 * MAX_STRETCH * shortestNanos);
+            commitNanos += (tookNanos - commitNanos) / SMOOTHING_ENTRIES;
+        });
+    }
+
+    void atNextTurn(Runnable propose) {
+        pace.atNextTurn(propose);
+    }
+}
