@@ -69,11 +69,5 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
-    <!-- Netty takes BoringSSL for TLS where it has a build for the platform, and the JDK's elsewhere. -->
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <scope>runtime</scope>
-    </dependency>
   </dependencies>
 </project>
