@@ -1,6 +1,7 @@
 package io.minitable.acceptance.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,9 +90,24 @@ class CommandLineTest {
         run(0, workload + "--phases verify");
         assertThat(run(0, "check h")).contains("PASSED");
         assertThat(run(0, "report h --timeline")).startsWith("second,writes,");
+        assertThat(run(0, "report h --compare")).startsWith("run,writes/s,").containsPattern("\nh,[1-9]\\d*,");
 
         run(0, "cluster stop --dir c");
         assertThat(nodes()).noneMatch(node -> node.get("up").asBoolean());
+    }
+
+    @Test
+    void aLocalClusterWithCertificatesTakesNoPlainConnection() throws Exception {
+        run(0, "certs --dir certs");
+        run(
+                0,
+                "cluster start --dir c --tablet-servers 1 --sample-servers 1 --certs certs --base-port "
+                        + ports.first());
+
+        assertThat(nodes()).allMatch(node -> node.get("healthy").asBoolean());
+        String url = "jdbc:postgresql://127.0.0.1:" + ports.first() + "/minitable?sslmode=disable";
+        assertThatThrownBy(() -> DriverManager.getConnection(url, "minitable", ""))
+                .hasMessageContaining("only encrypted");
     }
 
     @Test

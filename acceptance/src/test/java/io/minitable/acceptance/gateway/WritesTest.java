@@ -12,6 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -56,6 +58,35 @@ class WritesTest {
         sql.refuses("0A000", "UPDATE w_errors SET id = 9 WHERE id = 1");
         sql.refuses("22001", "UPDATE w_errors SET name = repeat('y', id)");
         assertThat(sql.rows("SELECT * FROM w_errors ORDER BY id")).isEqualTo("1|x 2|x 3|x 4|x 5|x");
+    }
+
+    /** One row reaches DuckDB as literals, and several as a table. */
+    @Test
+    void aFunctionSeesTheSameValuesInOneRowAsInSeveral() throws SQLException {
+        sql.run("""
+                CREATE TABLE w_lone (id integer PRIMARY KEY, t text, s smallint, b bigint, r real, d double precision,
+                    n numeric(38,10), day date, at timestamptz, bytes bytea, u uuid, yes boolean, seen text)""");
+        List<String> rows = List.of(
+                "E'it''s \\\\ $1 ?\\n😀', -32768, -9223372036854775808, 1e-45, '-0', -9999999999999999999999999999.9999999999,"
+                        + " '0044-03-15 BC', '1969-12-31 23:59:59.999999Z', '\\x00275cff', gen_random_uuid(), true",
+                "'', 0, 0, 'NaN', '-Infinity', 1.5, '9999-12-31', '0001-01-01Z', '', NULL, false",
+                String.join(",", Collections.nCopies(11, "NULL")));
+        for (int id = 0; id < rows.size(); id++) {
+            sql.run("INSERT INTO w_lone VALUES (" + id + ", " + rows.get(id) + ")");
+        }
+        String update = "UPDATE w_lone SET seen = concat_ws('/', t, s, b, r, d, n, day, at, bytes, u, yes,"
+                + " CASE WHEN b <> 0 THEN 1 / b END) WHERE id IN (%s) RETURNING seen";
+
+        List<String> oneByOne = new ArrayList<>();
+        for (int id = 0; id < rows.size(); id++) {
+            oneByOne.add(sql.rows(update.formatted(id)));
+        }
+        assertThat(String.join(" ", oneByOne))
+                .isEqualTo(sql.rows(update.formatted("0, 1, 2")))
+                .contains("it's \\ $1");
+        sql.refuses("22012", "UPDATE w_lone SET b = abs(1 / b) WHERE id = 1");
+        assertThat(sql.rows("UPDATE w_lone SET seen = left(gen_random_uuid()::text, 0) WHERE id = 1 RETURNING id"))
+                .isEqualTo("1");
     }
 
     @Test
