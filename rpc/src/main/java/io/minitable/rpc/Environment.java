@@ -16,6 +16,11 @@ public interface Environment {
     /** Makes threads for blocking work. They end with the node. */
     Worker newWorker(String name, int threads);
 
+    /** As {@link #newWorker}, for long work that should give way to the other threads when cores are short. */
+    default Worker newBackgroundWorker(String name, int threads) {
+        return newWorker(name, threads);
+    }
+
     /** The same node with another loop, for work that must not wait behind this one's. */
     Environment withNewLoop(String name);
 

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -96,7 +97,21 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Worker newWorker(String name, int threads) {
-        ExecutorService pool = Executors.newFixedThreadPool(threads, threads(name));
+        return workerOn(Executors.newFixedThreadPool(threads, threads(name)));
+    }
+
+    @Override
+    public Worker newBackgroundWorker(String name, int threads) {
+        ThreadFactory named = threads(name);
+        return workerOn(Executors.newFixedThreadPool(
+                threads,
+                tasks -> named.newThread(() -> {
+                    ThreadPriority.lower();
+                    tasks.run();
+                })));
+    }
+
+    private Worker workerOn(ExecutorService pool) {
         shared.threads.add(pool);
         return new Worker() {
             @Override

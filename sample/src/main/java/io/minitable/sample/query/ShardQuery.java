@@ -9,10 +9,12 @@ import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.RowBatch;
 import io.minitable.rpc.Messages;
 import io.minitable.sample.refresh.CellSql;
 import io.minitable.sample.refresh.KeptResult;
 import io.minitable.sample.refresh.KeptResults;
+import io.minitable.sample.refresh.Partial;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ReadGate;
 import io.minitable.sample.store.DuckDbShard;
@@ -134,7 +136,9 @@ final class ShardQuery implements PageSource {
     private QueryPage answer(EngineSession session, ShardView rows, @Nullable KeptResult earlier) {
         // An earlier attempt may have left its snapshot open.
         session.rollBack();
-        shard.confine(session);
+        if (earlier == null || !earlier.isOnHeap()) {
+            shard.confine(session);
+        }
         try {
             QueryPage page = answerQuickly(session, rows, earlier);
             if (!page.getMore() || query.getAggregated()) {
@@ -155,9 +159,11 @@ final class ShardQuery implements PageSource {
         Optional<KeptResult.Answer> fromCells =
                 earlier == null ? Optional.empty() : earlier.answer(session, query, rows, columns);
         if (fromCells.isPresent()) {
-            return start(session, fromCells.get().sql()).toBuilder()
-                    .setRefreshed(fromCells.get().refreshed())
-                    .build();
+            QueryPage page = switch (fromCells.get().partial()) {
+                case Partial.Pending(String sql) -> start(session, sql);
+                case Partial.Ready(RowBatch batch) -> page(batch, false);
+            };
+            return page.toBuilder().setRefreshed(fromCells.get().refreshed()).build();
         }
         Optional<String> fromSigned = CellSql.suits(query)
                 ? CellSql.plan(session, query, rows.prototype()).answerFromSigned(rows.signedRows(columns))
@@ -178,11 +184,16 @@ final class ShardQuery implements PageSource {
     }
 
     private QueryPage page(ResultCursor results) {
+        RowBatch batch = results.nextBatch(PAGE_BYTES);
+        return page(batch, !results.exhausted());
+    }
+
+    private QueryPage page(RowBatch batch, boolean more) {
         return QueryPage.newBuilder()
                 .setKeys(Messages.of(read.keys()))
                 .setReadAt(read.watermark())
-                .setRows(results.nextBatch(PAGE_BYTES))
-                .setMore(!results.exhausted())
+                .setRows(batch)
+                .setMore(more)
                 .build();
     }
 

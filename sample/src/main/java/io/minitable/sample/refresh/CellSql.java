@@ -9,6 +9,7 @@ import io.minitable.protocol.TimeWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class CellSql {
     private static final String EDGE = "_edge";
 
+    /** The types of groups whose Java values are equal exactly when DuckDB's are. */
+    private static final Pattern PLAIN_TYPE = Pattern.compile(
+            "BOOLEAN|SMALLINT|INTEGER|BIGINT|HUGEINT|DECIMAL\\(\\d+,\\d+\\)|DATE|TIMESTAMP|VARCHAR|UUID");
+
     private final PartialQuery query;
     private final List<String> groups;
     private final List<String> groupTypes;
+    private final List<String> resultTypes;
     private final Totals totals;
 
     private CellSql(PartialQuery query, List<String> types) {
@@ -29,6 +35,7 @@ public final class CellSql {
         this.query = query;
         this.groups = IntStream.range(0, groupCount).mapToObj(i -> "g" + i).toList();
         this.groupTypes = types.subList(0, groupCount);
+        this.resultTypes = types;
         this.totals = new Totals(query.getAggregatesList(), types.subList(groupCount, types.size()));
     }
 
@@ -48,6 +55,32 @@ public final class CellSql {
     /** The planned query's answer straight from signed rows, unless it has an aggregate that may be in doubt. */
     public Optional<String> answerFromSigned(String signedRows) {
         return totals.doubts().isEmpty() ? Optional.of(results(cells(signedRows, query, null))) : Optional.empty();
+    }
+
+    /** Whether {@link HeapCells} can add these cells up. */
+    boolean isPlain() {
+        return totals.exactResults().size() == query.getAggregatesCount()
+                && groupTypes.stream().allMatch(PLAIN_TYPE.asMatchPredicate());
+    }
+
+    int groupCount() {
+        return groups.size();
+    }
+
+    boolean hasWindow() {
+        return query.hasWindow();
+    }
+
+    int totalCount() {
+        return totals.totals().size();
+    }
+
+    List<String> resultTypes() {
+        return resultTypes;
+    }
+
+    List<Totals.ExactResult> exactResults() {
+        return totals.exactResults();
     }
 
     boolean hasExtremes() {

@@ -1,9 +1,6 @@
 package io.minitable.sample.refresh;
 
-import static java.util.Objects.requireNonNull;
-
 import io.minitable.engine.EngineSession;
-import io.minitable.engine.TableName;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.TimeWindow;
 import io.minitable.sample.store.Lineage;
@@ -14,26 +11,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The cells of one shape, as of one timestamp. One query at a time has it, from {@link KeptResults#claim} until it closes it. */
 public final class KeptResult implements AutoCloseable {
-    /** About what DuckDB takes for a table with a few rows. */
-    static final long EMPTY_BYTES = 64 << 10;
+    /** About what a shape and its plan take. */
+    static final long EMPTY_BYTES = 8 << 10;
 
     private final KeptResults owner;
     private final Semaphore turn = new Semaphore(0);
     private volatile Reach reach;
-    private volatile long bytes = EMPTY_BYTES;
+    private long bytes = EMPTY_BYTES;
     private volatile boolean removed;
-    private @Nullable TableName table;
+    private volatile @Nullable Cells cells;
     private @Nullable CellSql sql;
     private @Nullable Lineage lineage;
     private long at;
-    private long cellCount;
-    private long compactCellCount;
-    private long bytesPerCell;
+
     /** Set when the shape has failed or is too large, so that it is scanned until this expires. */
     private boolean givenUp;
 
-    /** SQL for the partial result, valid until the kept result is closed, and whether it took no scan. */
-    public record Answer(String sql, boolean refreshed) {}
+    /** The partial result, and whether it took no scan. */
+    public record Answer(Partial partial, boolean refreshed) {}
 
     /** Makes one that its maker has claimed. */
     KeptResult(KeptResults owner, Reach reach) {
@@ -49,106 +44,89 @@ public final class KeptResult implements AutoCloseable {
             return Optional.empty();
         }
         try {
-            CellSql cells = sql == null ? CellSql.plan(session, query, view.prototype()) : sql;
-            sql = cells;
-            TimeWindow window = query.getWindow();
-            boolean refreshed = current && table != null;
-            if (refreshed) {
-                advance(session, cells, window, view, columns);
-            } else {
-                build(session, cells, view, columns);
+            CellSql planned = sql == null ? CellSql.plan(session, query, view.prototype()) : sql;
+            sql = planned;
+            Cells kept = cells;
+            if (current
+                    && kept != null
+                    && kept.suit(query)
+                    && advance(session, kept, query.getWindow(), view, columns)) {
+                Optional<Partial> partial = kept.read(session, query);
+                // A scan clears the doubt about an extreme, but not that about a sum of doubles.
+                if (partial.isPresent() || !planned.hasExtremes()) {
+                    return partial.map(found -> new Answer(found, true));
+                }
             }
-            boolean inDoubt = inDoubt(session, cells, window);
-            if (inDoubt && refreshed && cells.hasExtremes()) {
-                refreshed = false;
-                build(session, cells, view, columns);
-                inDoubt = inDoubt(session, cells, window);
-            }
-            return inDoubt ? Optional.empty() : Optional.of(new Answer(answerSql(cells, query), refreshed));
+            return build(session, planned, query, view, columns)
+                    .read(session, query)
+                    .map(found -> new Answer(found, false));
         } catch (RuntimeException failure) {
             // Whether the last statement took effect is unknown.
-            dropCells();
+            keep(null);
             throw failure;
         }
     }
 
-    private String answerSql(CellSql cells, PartialQuery query) {
-        return !query.hasWindow() && compactCellCount > owner.spareCells()
-                ? cells.answerByJoin(tableName(), compactCellCount)
-                : cells.answer(tableName(), query.getWindow());
+    /** Whether its next answer will probably take one small statement at most. */
+    public boolean isOnHeap() {
+        return cells instanceof HeapCells;
     }
 
     /** Makes queries of this shape scan, for as long as the view's timestamp is above the floors. */
     public void giveUp(ShardView view) {
-        dropCells();
+        keep(null);
         givenUp = true;
         lineage = view.lineage();
         at = view.at();
     }
 
-    private void build(EngineSession session, CellSql cells, ShardView view, String columns) {
+    private Cells build(EngineSession session, CellSql planned, PartialQuery query, ShardView view, String columns) {
         // An extreme would be in doubt from the start if its cells began with rows taken away.
-        String rows = cells.hasExtremes()
+        String rows = planned.hasExtremes()
                 ? "(SELECT 1::BIGINT AS _sign, " + columns + " FROM " + view.liveRows(columns) + ")"
                 : view.signedRows(columns);
         lineage = view.lineage();
         at = view.at();
         givenUp = false;
-        store(session, cells, cells.cellsOf(rows, reach));
+        var table = new TableCells(owner, planned, session, planned.cellsOf(rows, reach));
+        keep(table);
+        var heap = new HeapCells(owner, planned);
+        // Half is left to grow into, since cells that outgrow the heap are scanned again.
+        if (planned.isPlain()
+                && heap.suit(query)
+                && table.count() <= owner.maxHeapCells()
+                && heap.load(session, table.selectAll(), reach)
+                && heap.bytes() <= HeapCells.MAX_BYTES / 2) {
+            keep(heap);
+            return heap;
+        }
+        heap.drop();
+        return table;
     }
 
-    private void advance(EngineSession session, CellSql cells, TimeWindow window, ShardView view, String columns) {
+    private boolean advance(EngineSession session, Cells kept, TimeWindow window, ShardView view, String columns) {
         Optional<String> changes = view.changesSince(at, columns);
-        if (changes.isPresent()) {
-            reach = reach.movedTo(window);
-            String insert = "INSERT INTO " + table + " " + cells.cellsOf(changes.get(), reach);
-            session.inTransaction(() -> cellCount += session.execute(insert));
-            resize();
-            if (cellCount > compactCellCount * 3 / 2 + owner.spareCells()) {
-                owner.countCompaction();
-                store(session, cells, cells.compacted(tableName(), reach));
-            }
-        }
         at = view.at();
-    }
-
-    private void store(EngineSession session, CellSql cells, String select) {
-        TableName previous = table;
-        table = owner.newTableName();
-        try {
-            // Planned and run at one snapshot, for the reason given at EngineSession.querySnapshot.
-            String create = "CREATE TABLE " + table + " AS " + select;
-            session.inTransaction(() -> session.execute(create));
-        } finally {
-            owner.dropLater(previous);
+        if (changes.isEmpty()) {
+            return true;
         }
-        var size = session.queryAll(cells.size(tableName())).getFirst();
-        cellCount = (Long) requireNonNull(size[0]);
-        compactCellCount = cellCount;
-        bytesPerCell = cellCount == 0 ? Long.BYTES * 8L : Math.ceilDiv((Long) requireNonNull(size[1]), cellCount);
-        resize();
+        reach = reach.movedTo(window);
+        return kept.add(session, changes.get(), reach);
     }
 
-    private boolean inDoubt(EngineSession session, CellSql cells, TimeWindow window) {
-        return cells.doubt(tableName(), window)
-                .map(doubt -> !session.queryAll(doubt).isEmpty())
-                .orElse(false);
-    }
-
-    private String tableName() {
-        return requireNonNull(table).toString();
+    private void keep(@Nullable Cells newer) {
+        Cells older = cells;
+        cells = newer;
+        if (older != null) {
+            older.drop();
+        }
     }
 
     private void resize() {
+        Cells kept = cells;
         long before = bytes;
-        bytes = EMPTY_BYTES + (table == null ? 0 : (cellCount + 1) * bytesPerCell);
+        bytes = EMPTY_BYTES + (kept == null ? 0 : kept.bytes());
         owner.account(bytes - before);
-    }
-
-    private void dropCells() {
-        owner.dropLater(table);
-        table = null;
-        resize();
     }
 
     boolean covers(TimeWindow window) {
@@ -156,7 +134,7 @@ public final class KeptResult implements AutoCloseable {
     }
 
     boolean hasCells() {
-        return bytes > EMPTY_BYTES;
+        return cells != null;
     }
 
     Semaphore turn() {
@@ -169,7 +147,7 @@ public final class KeptResult implements AutoCloseable {
             return false;
         }
         if (lineage == null || !lineage.hasChangesAfter(at)) {
-            dropCells();
+            keep(null);
             owner.account(-bytes);
             removed = true;
         }
@@ -180,8 +158,10 @@ public final class KeptResult implements AutoCloseable {
     /** Lets the next query have it. The statement that reads the answer must have begun. */
     @Override
     public void close() {
-        if (table != null && !owner.mayKeep(bytes)) {
-            dropCells();
+        resize();
+        if (cells != null && !owner.mayKeep(bytes)) {
+            keep(null);
+            resize();
             givenUp = true;
         }
         turn.release();

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeptResults {
     private static final int MAX_WINDOWS_OF_A_SHAPE = 32;
     private static final int MAX_SPARE_CELLS = 8192;
+    private static final int HEAP_TO_BUDGET = 4;
     private static final int BUDGET_TO_LARGEST = 4;
     private static final Duration CANCEL_CHECK_INTERVAL = Duration.ofMillis(10);
     private static final double GOLDEN_RATIO = 0.618034;
@@ -38,6 +39,8 @@ public final class KeptResults {
     private final ListMultimap<Shape, KeptResult> results = ArrayListMultimap.create();
     private final Queue<TableName> garbage = new ConcurrentLinkedQueue<>();
     private final AtomicLong usedBytes = new AtomicLong();
+    private final long heapBudgetBytes = Runtime.getRuntime().maxMemory() / HEAP_TO_BUDGET;
+    private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong tableNames = new AtomicLong();
     private final Counter compactions;
     private double spread;
@@ -63,6 +66,9 @@ public final class KeptResults {
                 .register(meters);
         Gauge.builder("minitable.sample.reuse.bytes", usedBytes::get)
                 .description("Memory of the results kept for refreshing")
+                .register(meters);
+        Gauge.builder("minitable.sample.reuse.heap.bytes", heapBytes::get)
+                .description("The part of that which is in Java's heap")
                 .register(meters);
     }
 
@@ -102,7 +108,7 @@ public final class KeptResults {
     }
 
     private @Nullable KeptResult add(List<KeptResult> windows, TimeWindow window, long now) {
-        if (windows.size() >= MAX_WINDOWS_OF_A_SHAPE || usedBytes.get() + KeptResult.EMPTY_BYTES > budgetBytes) {
+        if (windows.size() >= MAX_WINDOWS_OF_A_SHAPE || usedBytes.get() + TableCells.EMPTY_BYTES > budgetBytes) {
             return null;
         }
         spread = (spread + GOLDEN_RATIO) % 1;
@@ -125,7 +131,7 @@ public final class KeptResults {
 
     /** How many needless cells even a small result may have. Reading them costs less than a statement to remove them. */
     long spareCells() {
-        return Math.min(MAX_SPARE_CELLS, budgetBytes / KeptResult.EMPTY_BYTES);
+        return Math.min(MAX_SPARE_CELLS, budgetBytes / TableCells.EMPTY_BYTES);
     }
 
     void countCompaction() {
@@ -136,10 +142,18 @@ public final class KeptResults {
         return TableName.inMemory("cells_" + tableNames.incrementAndGet());
     }
 
-    void dropLater(@Nullable TableName table) {
-        if (table != null) {
-            garbage.add(table);
-        }
+    void dropLater(TableName table) {
+        garbage.add(table);
+    }
+
+    /** The most cells that may be worth moving to the heap. None are once most of its budget is spent. */
+    long maxHeapCells() {
+        return heapBytes.get() < heapBudgetBytes * 3 / 4 ? HeapCells.MAX_BYTES / 2 / HeapCells.CELL_BYTES : -1;
+    }
+
+    /** Counts a change in the heap that cells take, and returns whether they are within its budget. */
+    boolean accountHeap(long addedBytes) {
+        return heapBytes.addAndGet(addedBytes) <= heapBudgetBytes;
     }
 
     void account(long addedBytes) {

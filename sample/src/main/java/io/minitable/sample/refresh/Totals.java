@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The running totals from which a query's aggregates can be read after rows were added and taken away. They are computed
@@ -39,9 +41,18 @@ final class Totals {
         }
     }
 
+    /** Where a count or an exact sum stands among the totals. It is NULL while the count at {@code present} is 0. */
+    record ExactResult(int total, OptionalInt present) {
+        @Nullable
+        Number of(Number[] totals) {
+            return present.isPresent() && totals[present.getAsInt()].longValue() == 0 ? null : totals[total];
+        }
+    }
+
     private final Map<String, String> arguments = new LinkedHashMap<>();
     private final Map<Total, String> totals = new LinkedHashMap<>();
     private final List<String> results = new ArrayList<>();
+    private final List<ExactResult> exactResults = new ArrayList<>();
     private final List<String> doubts = new ArrayList<>();
     private boolean hasExtremes;
 
@@ -55,14 +66,15 @@ final class Totals {
 
     private String plan(PartialAggregate aggregate, String type) {
         if (aggregate.getArgument().isEmpty() && aggregate.getFilter().isEmpty()) {
-            return "coalesce(" + ROWS + ", 0)";
+            return countResult(ROWS);
         }
         String value = argument(aggregate);
         String present = countOf(value);
         String ifPresent = "CASE WHEN " + present + " > 0 THEN %s END";
         return switch (aggregate.getFunction()) {
-            case COUNT -> "coalesce(" + present + ", 0)";
-            case SUM -> ifPresent.formatted(type.equals("DOUBLE") ? floatSum(value, present) : signedSum(value, type));
+            case COUNT -> countResult(present);
+            case SUM ->
+                ifPresent.formatted(type.equals("DOUBLE") ? floatSum(value, present) : signedSum(value, present, type));
             case MIN -> ifPresent.formatted(extreme("min", "<=", value, present, type));
             case MAX -> ifPresent.formatted(extreme("max", ">=", value, present, type));
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown aggregate " + aggregate);
@@ -90,8 +102,21 @@ final class Totals {
         return add(new Total("sum", signs, "BIGINT"));
     }
 
-    private String signedSum(String value, String type) {
-        return add(new Total("sum", "CASE WHEN _sign > 0 THEN " + value + " ELSE -" + value + " END", type));
+    private String countResult(String count) {
+        exactResults.add(new ExactResult(positionOf(count), OptionalInt.empty()));
+        return "coalesce(" + count + ", 0)";
+    }
+
+    private String signedSum(String value, String present, String type) {
+        String sum = add(new Total("sum", "CASE WHEN _sign > 0 THEN " + value + " ELSE -" + value + " END", type));
+        if (type.equals("HUGEINT") || type.startsWith("DECIMAL")) {
+            exactResults.add(new ExactResult(positionOf(sum), OptionalInt.of(positionOf(present))));
+        }
+        return sum;
+    }
+
+    private int positionOf(String total) {
+        return List.copyOf(totals.values()).indexOf(total);
     }
 
     /**
@@ -137,6 +162,11 @@ final class Totals {
     /** Each aggregate, from a group's totals. */
     List<String> results() {
         return results;
+    }
+
+    /** Those of the aggregates that are counts, or sums of integers or decimals. */
+    List<ExactResult> exactResults() {
+        return exactResults;
     }
 
     /** Conditions on a group's totals, under any of which its results cannot be trusted. */

@@ -40,7 +40,7 @@ final class Replicas {
         this.environment = environment;
         this.storage = storage;
         this.meters = meters;
-        this.worker = environment.newWorker("sample-disk", DISK_THREADS);
+        this.worker = environment.newBackgroundWorker("sample-disk", DISK_THREADS);
     }
 
     void start() {

@@ -31,7 +31,7 @@ public final class SampleServer implements Role {
         Intake intake = new Intake(environment, replicas, meters);
         ControllerChannel controllers = new ControllerChannel(environment, cluster);
         FrontierReporter reporter = new FrontierReporter(environment, cluster.clock(), controllers, replicas, intake);
-        Worker auditor = environment.newWorker("sample-audit", 1);
+        Worker auditor = environment.newBackgroundWorker("sample-audit", 1);
         Audits audits =
                 new Audits(new ReplicaAudit.Tools(environment, controllers, server.admission, auditor), replicas);
         FoldScheduler folds = new FoldScheduler(environment, replicas, reporter);

@@ -18,6 +18,7 @@ final class Readers {
     final class Reader implements AutoCloseable {
         private final ShardFile file;
         private final Consumer<MinitableException> stopper;
+        private final long openedNanos = System.nanoTime();
         private boolean stopped;
 
         private Reader(ShardFile file, Consumer<MinitableException> stopper) {
@@ -49,6 +50,13 @@ final class Readers {
     /** The read that has been open longest. One that was stopped counts until it ends, as it still holds its memory. */
     synchronized Optional<Reader> oldest() {
         return open.stream().findFirst();
+    }
+
+    /** How long the open reads have been open, added up. */
+    synchronized Duration totalAge() {
+        long nowNanos = System.nanoTime();
+        return Duration.ofNanos(
+                open.stream().mapToLong(reader -> nowNanos - reader.openedNanos).sum());
     }
 
     synchronized void stopIfRunning(Reader reader, MinitableException reason) {

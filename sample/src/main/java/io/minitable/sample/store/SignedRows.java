@@ -1,5 +1,6 @@
 package io.minitable.sample.store;
 
+import com.google.common.collect.Lists;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.engine.TableWriter;
@@ -18,7 +19,8 @@ final class SignedRows {
     /** About what a signed row's hidden columns and string headers take in memory. */
     private static final int ROW_OVERHEAD_BYTES = 88;
 
-    private static final long MAX_DRAIN_BYTES = 8L << 20;
+    private static final long MAX_DRAIN_BYTES = 16L << 20;
+    private static final long MIN_PART_BYTES = 2L << 20;
 
     private final Generations supply;
     private final ShardWriter writer;
@@ -119,14 +121,21 @@ final class SignedRows {
             generations.add(supply.create(format, last));
         }
         Generation newest = generations.getLast();
-        writer.run(session -> session.append(newest.table(), table -> {
+        // Encoding bounds a catch-up, so a long queue is shared among the cores. No reader starts until all are done.
+        long bytes = batches.stream().mapToLong(Batch::bytes).sum();
+        int partSize = (int) Math.ceilDiv(batches.size(), 1 + bytes / MIN_PART_BYTES);
+        Lists.partition(batches, partSize).parallelStream().forEach(part -> append(newest, part));
+        for (Batch batch : batches) {
+            newest.added(batch.band(), batch.firstTimestamp(), batch.band().due(batch.lastTimestamp()), batch.bytes());
+        }
+    }
+
+    private void append(Generation generation, List<Batch> batches) {
+        writer.run(session -> session.append(generation.table(), table -> {
             for (Batch batch : batches) {
                 batch.changes().forEach(change -> write(table, batch.band(), change));
             }
         }));
-        for (Batch batch : batches) {
-            newest.added(batch.band(), batch.firstTimestamp(), batch.band().due(batch.lastTimestamp()), batch.bytes());
-        }
     }
 
     private void write(TableWriter table, Band band, RowChange change) {

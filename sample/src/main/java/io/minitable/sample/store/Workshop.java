@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 final class Workshop {
     private static final int MAX_ATTEMPTS = 200;
     private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final int MAX_BYTES_TAKEN_A_NANOSECOND = 4;
 
     private final Engine engine;
     private final long memoryBytes;
@@ -95,10 +96,11 @@ final class Workshop {
             T result = work.apply(session);
             // The COMMIT of a transaction that has failed rolls it back without a word, where this says so.
             session.execute("SELECT 1");
-            return once(() -> {
+            Supplier<T> commit = () -> once(() -> {
                 session.commit();
                 return result;
             });
+            return queriesMayFillMemory() ? headroom.during(commit) : commit.get();
         });
     }
 
@@ -107,7 +109,7 @@ final class Workshop {
      * DuckDB refuses, as it does while certain transactions are open.
      */
     boolean checkpoint(String database) {
-        return despiteShortages(session -> once(() -> {
+        return despiteShortages(session -> headroom.during(() -> once(() -> {
             try {
                 session.execute("CHECKPOINT " + Sql.identifier(database));
                 return true;
@@ -117,21 +119,26 @@ final class Workshop {
                 }
                 throw failure;
             }
-        }));
+        })));
+    }
+
+    /**
+     * Changing the limit makes DuckDB give its free pages back to the system, which is too dear for every commit. It is
+     * done once the open reads have run long enough to fill the memory.
+     */
+    private boolean queriesMayFillMemory() {
+        return readers.totalAge().toNanos() * MAX_BYTES_TAKEN_A_NANOSECOND >= memoryBytes;
     }
 
     /** A shortage leaves such a step half done, so it is reported as damage, which nobody tries again. */
-    private <T> T once(Supplier<T> step) {
-        return headroom.during(() -> {
-            try {
-                return step.get();
-            } catch (MinitableException failure) {
-                throw failure.is(SqlState.OUT_OF_MEMORY)
-                        ? new MinitableException(
-                                SqlState.DATA_CORRUPTED, "out of memory during a commit", null, failure)
-                        : failure;
-            }
-        });
+    private static <T> T once(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (MinitableException failure) {
+            throw failure.is(SqlState.OUT_OF_MEMORY)
+                    ? new MinitableException(SqlState.DATA_CORRUPTED, "out of memory during a commit", null, failure)
+                    : failure;
+        }
     }
 
     private <T> T despiteShortages(Function<EngineSession, T> work) {

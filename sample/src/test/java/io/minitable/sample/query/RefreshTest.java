@@ -5,15 +5,19 @@ import static io.minitable.sample.query.Panels.aggregate;
 import static io.minitable.sample.query.SourceModel.SECOND;
 import static io.minitable.sample.query.TestReplica.LARGE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.KeyRange;
 import io.minitable.engine.EngineSession;
 import io.minitable.protocol.PartialAggregate.Function;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.TimeWindow;
+import io.minitable.sample.refresh.KeptResults;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RefreshTest {
     private static final String KEPT_BYTES = "minitable.sample.reuse.bytes";
+    private static final String HEAP_BYTES = "minitable.sample.reuse.heap.bytes";
 
     private final SourceModel source = new SourceModel(new Random(1));
     private TestReplica replica;
@@ -55,10 +60,33 @@ class RefreshTest {
                 .build();
     }
 
+    private static PartialQuery inATable(PartialQuery query) {
+        return query.toBuilder().setFinish("FROM partial").build();
+    }
+
     @Test
     void aMovingWindowIsRefreshedExactlyThroughFoldsAndCompactions() {
+        moveAWindow(RefreshTest::inATable);
+
+        assertThat(replica.process
+                        .meters()
+                        .get("minitable.sample.reuse.compactions")
+                        .counter()
+                        .count())
+                .isPositive();
+    }
+
+    @Test
+    void aMovingWindowIsRefreshedExactlyOnTheHeap() {
+        moveAWindow(UnaryOperator.identity());
+
+        assertThat(replica.gauge(HEAP_BYTES)).isPositive();
+    }
+
+    private void moveAWindow(UnaryOperator<PartialQuery> variant) {
         long now = source.now();
-        assertThat(refreshes(window(now - 300 * SECOND, now), now)).isFalse();
+        assertThat(refreshes(variant.apply(window(now - 300 * SECOND, now)), now))
+                .isFalse();
 
         int refreshed = 0;
         for (int round = 0; round < 30; round++) {
@@ -66,16 +94,47 @@ class RefreshTest {
             now = replica.churn(3);
             replica.foldAll(before);
             // The upper bound is exactly the time of the latest rows, which it must leave out.
-            refreshed += refreshes(window(now - 300 * SECOND, now), now) ? 1 : 0;
+            refreshed += refreshes(variant.apply(window(now - 300 * SECOND, now)), now) ? 1 : 0;
         }
 
         assertThat(refreshed).isBetween(26, 29);
-        assertThat(replica.process
-                        .meters()
-                        .get("minitable.sample.reuse.compactions")
-                        .counter()
-                        .count())
-                .isPositive();
+    }
+
+    @Test
+    void cellsThatOutgrowTheHeapAreScannedOnceAndThenKeptInATable() {
+        PartialQuery longOnceRewritten = Panels.grouped(
+                        "c1 || repeat('x', CASE WHEN _commit_ts > " + source.now() + " THEN 20000 ELSE 0 END)")
+                .build();
+        replica.kept = new KeptResults(64 << 20, new SimpleMeterRegistry());
+        refreshes(longOnceRewritten, source.now());
+
+        assertThat(refreshes(longOnceRewritten, replica.churn(100))).isFalse();
+        assertThat(refreshes(longOnceRewritten, replica.churn(1))).isTrue();
+    }
+
+    @Test
+    void aShapeOnTheHeapMovesToATableForAQueryThatIsFinishedOnTheShard() {
+        refreshes(TOTALS_BY_LANGUAGE, source.now());
+
+        assertThat(refreshes(inATable(TOTALS_BY_LANGUAGE), replica.churn(1))).isFalse();
+        assertThat(refreshes(TOTALS_BY_LANGUAGE, replica.churn(1))).isTrue();
+        assertThat(refreshes(inATable(TOTALS_BY_LANGUAGE), replica.churn(1))).isTrue();
+        assertThat(replica.gauge(HEAP_BYTES)).isZero();
+    }
+
+    @Test
+    void aRefreshedSumThatOverflowsFailsAsAScanDoes() {
+        PartialQuery hugeOnceRewritten = Panels.grouped()
+                .addAggregates(aggregate(
+                        Function.SUM, "CASE WHEN _commit_ts > " + source.now() + " THEN 1e37::HUGEINT ELSE 0 END"))
+                .build();
+
+        for (int round = 0; round < 15; round++) {
+            refreshes(hugeOnceRewritten, replica.churn(1));
+        }
+
+        assertThatThrownBy(() -> replica.answer(hugeOnceRewritten, KeyRange.ALL, LARGE, source.now()))
+                .hasMessageContaining("verflow");
     }
 
     @Test
@@ -135,6 +194,7 @@ class RefreshTest {
         replica.runBackgroundWork();
 
         assertThat(replica.gauge(KEPT_BYTES)).isZero();
+        assertThat(replica.gauge(HEAP_BYTES)).isZero();
         try (EngineSession session = replica.storage.engine().session()) {
             assertThat(session.queryAll("FROM duckdb_tables() WHERE database_name = 'memory'"))
                     .isEmpty();
@@ -145,7 +205,7 @@ class RefreshTest {
     void pastTheBudgetNewShapesAreScannedAndOldOnesStillRefreshed() {
         refreshes(TOTALS_BY_LANGUAGE, source.now());
         PartialQuery last = TOTALS_BY_LANGUAGE;
-        for (int shape = 0; shape < 25; shape++) {
+        for (int shape = 0; shape < 130; shape++) {
             last = TOTALS_BY_LANGUAGE.toBuilder().setFilter("c2 > " + shape).build();
             refreshes(last, source.now());
         }

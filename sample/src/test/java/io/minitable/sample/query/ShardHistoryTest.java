@@ -6,6 +6,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.StoredRow;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ class ShardHistoryTest {
     private int reads;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("histories", 4));
+        return LongStream.range(0, Long.getLong("histories", 6));
     }
 
     @ParameterizedTest
@@ -193,8 +194,13 @@ class ShardHistoryTest {
         if (low <= high) {
             long at = between(low, high);
             replica.reuse = random.nextInt(10) > 0;
-            replica.assertAnswers(
-                    Panels.panel(panel, at, source.schema().columns().size(), random), keys(first, last), rate, at);
+            PartialQuery query =
+                    Panels.panel(panel, at, source.schema().columns().size(), random);
+            // A finish keeps the cells in a table, where most of these would be on the heap.
+            if (seed / 4 % 2 == 1 && query.getFinish().isEmpty()) {
+                query = query.toBuilder().setFinish("FROM partial").build();
+            }
+            replica.assertAnswers(query, keys(first, last), rate, at);
             reads++;
         }
     }

@@ -50,7 +50,7 @@ final class TestReplica implements AutoCloseable {
     final World world = new World(1);
     final VirtualProcess process;
     final DuckDbStorage storage;
-    final KeptResults kept;
+    KeptResults kept;
     DuckDbShard shard;
     boolean reuse = true;
     final AtomicInteger refreshes = new AtomicInteger();

@@ -1,0 +1,93 @@
+package io.minitable.sample.refresh;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.engine.EngineSession;
+import io.minitable.engine.TableName;
+import io.minitable.protocol.PartialQuery;
+import java.util.Optional;
+
+/** Cells in a DuckDB table, which can be many and of any type. New ones are appended, and merged now and then. */
+final class TableCells implements Cells {
+    /** About what DuckDB takes for a table with a few rows. */
+    static final long EMPTY_BYTES = 64 << 10;
+
+    private final KeptResults owner;
+    private final CellSql sql;
+    private TableName table;
+    private long count;
+    private long compactCount;
+    private long bytesPerCell = Long.BYTES * 8L;
+
+    /** Stores the cells that a statement selects. */
+    TableCells(KeptResults owner, CellSql sql, EngineSession session, String select) {
+        this.owner = owner;
+        this.sql = sql;
+        this.table = store(session, select);
+    }
+
+    private TableName store(EngineSession session, String select) {
+        TableName created = owner.newTableName();
+        try {
+            // Planned and run at one snapshot, for the reason given at EngineSession.querySnapshot.
+            session.inTransaction(() -> session.execute("CREATE TABLE " + created + " AS " + select));
+            var size = session.queryAll(sql.size(created.toString())).getFirst();
+            count = (Long) requireNonNull(size[0]);
+            compactCount = count;
+            bytesPerCell = count == 0 ? bytesPerCell : Math.ceilDiv((Long) requireNonNull(size[1]), count);
+            return created;
+        } catch (RuntimeException failure) {
+            owner.dropLater(created);
+            throw failure;
+        }
+    }
+
+    long count() {
+        return count;
+    }
+
+    String selectAll() {
+        return "FROM " + table;
+    }
+
+    @Override
+    public boolean suit(PartialQuery query) {
+        return true;
+    }
+
+    @Override
+    public boolean add(EngineSession session, String signedRows, Reach reach) {
+        count += session.execute("INSERT INTO " + table + " " + sql.cellsOf(signedRows, reach));
+        if (count > compactCount * 3 / 2 + owner.spareCells()) {
+            owner.countCompaction();
+            TableName previous = table;
+            table = store(session, sql.compacted(previous.toString(), reach));
+            owner.dropLater(previous);
+        }
+        return true;
+    }
+
+    @Override
+    public Optional<Partial> read(EngineSession session, PartialQuery query) {
+        String cells = table.toString();
+        if (sql.doubt(cells, query.getWindow())
+                .filter(doubt -> !session.queryAll(doubt).isEmpty())
+                .isPresent()) {
+            return Optional.empty();
+        }
+        return Optional.of(new Partial.Pending(
+                !query.hasWindow() && compactCount > owner.spareCells()
+                        ? sql.answerByJoin(cells, compactCount)
+                        : sql.answer(cells, query.getWindow())));
+    }
+
+    @Override
+    public long bytes() {
+        return EMPTY_BYTES + count * bytesPerCell;
+    }
+
+    @Override
+    public void drop() {
+        owner.dropLater(table);
+    }
+}
