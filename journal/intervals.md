@@ -54,8 +54,7 @@ Two widths missed the target too. An average of values that are 90% zeros was 4.
 1,000 rows, because the zeros pulled the mean down and made the maximum look like a tail; lopsidedness is now discounted by
 the share of zeros. Student's t with 3 degrees was 2.2 times as wide at 30 rows, and was left.
 
-Those distributions had now shaped the rule, so twelve others were written down, measured once and not tuned to. They are
-the second table of `docs/analysts.md`. Nine hold at least 93% in every cell, and no mostly closed interval is over twice
+Those distributions had now shaped the rule, so twelve others were written down, measured once and not tuned to. Nine hold at least 93% in every cell, and no mostly closed interval is over twice
 the normal width where that one holds. Three miss:
 
 | values | coverage |
@@ -64,7 +63,60 @@ the normal width where that one holds. Three miss:
 | 1 row in 500 is 100 times larger | 79–80% at 1,000 rows, where one sample in seven has none |
 | two humps, a fifth of the rows ten times larger | 85% for a sum of 10 rows |
 
-The test keeps those three figures as floors. At about 10 rows, many averages hold more than the target's 99%.
+At about 10 rows, many averages held more than the target's 99%.
+
+## The second fit: tail indexes
+
+The Pareto miss did not shrink with more rows, which pointed at the form and not the constants. The unseen value's multiple
+decayed as a power of the row count, down to 4. But under a Pareto tail the mass beyond the largest sampled value is the
+same multiple of it at every size. So the two signs of a tail, the extreme's size and the values' lean, are now divided by
+the logarithm of the row count, which makes them estimates of 1/α. The multiple is the exponential of a few terms in those.
+
+The weights were fitted by L-BFGS on 52 distributions, most of the earlier ones among them, at six sizes from 10 to 10,000 rows. The
+loss was a smoothed coverage outside 94.8–98.1%, a width over 1.8 times the normal one, and a little for each open side.
+
+- Free quadratic terms fitted slightly better (loss 0.67 against 0.72 for sums) but came out negative, so that a wilder
+  tail could get a narrower interval. The main terms are now held positive.
+- Without the blunt rule for averages of under 20 values, the fit could not serve both ends: uniform values held 99.8% and
+  two humps 89%. The rule stayed.
+- The excess at 10 rows was on the low side, which was almost never wrong. Drawing in a side that has no tail took the
+  fitted sums over 99% from 19 of 52 to none, and the averages from 37 to 17.
+
+Thirteen new distributions were written down after the fit, and both rules run on them, 104 cells of sums and averages:
+
+| | under 93% | worst | over twice the normal width |
+| --- | --- | --- | --- |
+| first rule | 11 | 87% | 2 |
+| second rule | 3 | 91.6% | 0 |
+
+Pareto α = 1.3 now holds 96–99%, and two humps at 10 rows 93.6%. The price is more open sides on heavy tails with many rows
+(lognormal σ = 3 at 10,000 rows: 6% to 32% for sums), and a sum of a flag with 3 set rows is open more often. Two changes
+came after the new distributions had been seen once, both judged on the fitted ones: the low side above, and a small cut at large
+sizes for Weibull k = 0.3, which was 2.1 times too wide. The columns of `CoverageThroughSqlTest` influenced nothing.
+
+Pareto α = 1.1 holds only about 80%, and was left out of the loss. Its tame samples have the same size and lean as a
+lognormal with σ = 1.5 to 2, so by these signs it can be held only by leaving such common columns open.
+
+## Outliers, and side information
+
+No rule on the sample alone can hold "1 row in 500 is 100 times larger" at every size. With 300 rows, 55% of the samples have
+no such row, and are distributed exactly as samples of the clean column, where the normal interval holds and twice its width
+is ±23%. Make the outliers 1,000 times larger and the truth is three times the estimate. One rule cannot both hold there and be
+narrow here. So every such bound comes with a notice, which says what it leaves out.
+
+Exact side information was tried in NumPy: the column's true maximum, with half of it as the unseen value.
+
+| column, 1,000 rows | normal interval holds | with the maximum | width |
+| --- | --- | --- | --- |
+| 1 row in 500 is 100 times larger | 69% | 100% | 1.5 |
+| lognormal σ = 1 | 94.5% | 96% | 1.0 |
+| exponential, and one row of 800 in the million | 95% | 98% | 3.8; 6.5 at 300 rows |
+
+I had guessed that it would be too wide everywhere, and it is not: it cures the outliers at no cost to smooth columns. But
+the first and third rows have the same maximum and often the same sample, so it only moves the miss from coverage to width.
+A dashboard's groups are like the third row, since one group's giant widens all the others. It also covers only bare columns,
+and a maximum under deletes needs a scan. It was not built. Taking each group's maximum from a larger sample would be
+right, but costs a read of that sample, which then gives the better answer itself.
 
 ## Distinct counts
 
@@ -82,7 +134,19 @@ law that is nearly exhausted, since the sample cannot see the end coming. Its in
 "every value seen once is unique". That holds nearly always, which is above the 99% of the target. A narrower one would
 rest on the model, and the third row shows it would then be false for ordinary data.
 
-No better estimator is at hand. A sample of 100 rows from 10,000 equally frequent values has no repeat six times in ten,
+Later, 36 frequency laws at four rates showed two faults: the curve's bend, taken from a few pairs and triples, was often
+zero by chance, and the overshoot above. The bend now leans on a guess when pairs are few, and the estimate is drawn 15% of the
+way to Chao's, in logarithms. The typical factor of error, with 100 / 1,000 / 10,000 sampled rows:
+
+| GEE | Chao | negative binomial | with both changes |
+| --- | --- | --- | --- |
+| 9.1 / 5.2 / 2.6 | 13.8 / 5.4 / 2.2 | 7.4 / 1.9 / 1.23 | 4.1 / 1.8 / 1.19 |
+
+On seven new laws it is a trade, not a clear win: at 1%, Zipf over 200,000 went from ±37% to ±8%, and an unbounded Pareto law
+from ±8% to ±29%. It was kept because real vocabularies end. The interval's two sides are each reached by an ordinary column
+(unique values hold 94–98%; equal frequencies 98.6% at best), so neither can move in, and columns between them hold 100%.
+
+No estimator can do much better. A sample of 100 rows from 10,000 equally frequent values has no repeat six times in ten,
 and is then exactly like a sample of unique values, whose truth is 100 times larger. The docs say to read the interval.
 
 The first version's lower bound for 30 values, all seen, was 30.02, and so held only 67% of the time. Bounds of a count
@@ -100,5 +164,8 @@ relation's shape let `max` over such counts through. Estimates now carry a mark 
 and only a sum may merge marked values. A single estimate joined to every row is not marked, so `max(total)` in a share
 of the total still works. Window counts escaped by another road: a group or a lookup by key forgot what they were.
 
-A test for zero is refused by its direction: `> 0` is sound, since a sampled row exists. `CASE WHEN n = 0` is left alone,
-because a guard on a division looks the same as a label for absent rows.
+A test for zero is refused by its direction: `> 0` is sound, since a sampled row exists. `CASE WHEN n = 0` is told apart by
+its result: a text or a truth makes a claim and is refused, and a number, or anything with a division, is a guard.
+
+`WHERE day = (SELECT max(day) …)` is sound and common, and `WHERE at = (SELECT max(at) …)` counts one row 1/f times. Nothing in
+the text tells them apart, so the answer is refused only when fewer than five sampled rows are behind it.

@@ -28,7 +28,20 @@ The cut to 15 digits was first a `printf` on every row. Now it runs only near a 
 | `floor(extract(epoch from fetched) / 300) * 300` | 250 | 220 | 70 |
 | `round(bytes / 1024.0, 1)` | 760 | 700 | 180 |
 
-What is left is the seventeenth digit of a quotient that is shown unrounded, and trailing zeros. `docs/sql.md` says so.
+### The digits of a result
+
+That left every average one to four digits short, and wrong in the units above 1e16. The comparison with PostgreSQL hid it behind
+a tolerance.
+
+| option | result |
+| --- | --- |
+| Exact arithmetic as a Java function in the engine | Not built. Shards lack it, and every panel with an average would need the gateway's engine. |
+| Send the operands as hidden columns | Not built. `CASE` would lose its laziness, and outer joins and unions would each need rules. |
+| **Send a recipe: one text, such as `7;3;/`** | Chosen. It is plain SQL that passes through `CASE`, joins, windows and unions like any text, and Java works it out by PostgreSQL's rules of scale as the row is sent. |
+
+Median ms on a shared machine, against the same value cast to a double: an average by group 11.0 against 15.6, since it needs no
+engine now (its sum and count alone take 10.9); a listing of 60,000 quotients 215 against 120. The test now demands equal digits
+unless a notice says that a column is a float. Logarithms, powers and aggregates of quotients are left so.
 
 ## Time zones
 
@@ -73,7 +86,8 @@ tokens of the written ones, and the same in `WHERE`.
   odd fractions only. Others ask the one aggregate for `f` and `f + 1e-13` and choose by the count. The planner's path
   over counted values already used PostgreSQL's formula.
 - **Float overflow and underflow** are checked in the SQL, unless the operands' types and constants rule them out.
-  `sum(x * 10)` over 5 million doubles went from 8 to 20 ms on two threads. A plain `sum(x)` is not checked, for that reason.
+  `sum(x * 10)` over 5 million doubles went from 8 to 20 ms on two threads. So a plain `sum(x)` checks only its total. If that is
+  not finite, the query runs again with the test on each row, to tell an overflow from a stored infinity.
 - **Text of floats.** Not only ties of reals differed: PostgreSQL also rejects digits that lie exactly halfway to the next
   float, so about 5,400 of 300,000 random doubles differed too, all above 1e15. Now none of those, or of as many reals, do.
 - **The filter bug** was worked around for a user's `CASE` only, but functions such as `array_lower` are written as one.
@@ -81,3 +95,15 @@ tokens of the written ones, and the same in `WHERE`.
   engine, sample and tablet write has such expressions only in select lists and aggregates' arguments.
 - **Memory.** `replace` also runs outside the limit: 2,048 results of 250 kB passed under a limit of 200 MB. Refusing
   statements with many such calls would refuse harmless ones, so the calls share the limits instead.
+
+## A hundred new dashboard queries
+
+They were written by a model without looking at the test's queries, for a schema of web events and purchases, and compared as
+text with PostgreSQL 18. None was wrong, and 13 were refused, nine of them for JSON. Now four are: `OVERLAPS`, a range type, a whole row
+in `json_agg`, and `jsonb_build_object`. On a 10% sample eleven more are refused, or were: "the top five and the rest" is a sum of totals, and
+is now answered. Four of the others aggregate over days or hours, as in the busiest hour. An average of daily counts would be nearly
+right where every day is well sampled, but its maximum and spread are inflated by the sampling, and the planner cannot know which case it has.
+
+Queries taken from the sources of Grafana and Superset all ran, but for Superset's `pg_terminate_backend`. Three of the six with which Metabase
+reads a schema failed, so it could not have listed a table: `pg_stat_user_tables`, a `regclass` cast of a computed name, and the privilege functions
+that take a user.
