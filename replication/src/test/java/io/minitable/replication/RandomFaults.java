@@ -3,6 +3,7 @@ package io.minitable.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
@@ -127,8 +128,20 @@ final class RandomFaults {
                             .filter(node -> wanted.get(groupId).contains(node.self))
                             .toList());
             assertThat(groups.write(groupId, 1)).isGreaterThan(acknowledged.getOrDefault(groupId, 0L));
+            evictBlankReplicas(groupId);
             groups.awaitSettled(groupId);
         }
+    }
+
+    /** One that knows only a leader that is now lost has nobody to ask. The controllers tell it of its removal. */
+    private void evictBlankReplicas(long groupId) {
+        GroupMembers members = groups.awaitLeader(groupId).group(groupId).members();
+        groups.nodes.stream()
+                .filter(node -> node.host
+                        .group(groupId)
+                        .filter(group -> group.members().getIndex() == 0)
+                        .isPresent())
+                .forEach(node -> node.host.evict(groupId, members));
     }
 
     private void load() {

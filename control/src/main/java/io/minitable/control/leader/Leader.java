@@ -67,9 +67,10 @@ public final class Leader {
         nodes = new NodeTracker(term);
         tablets = new TabletTracker(term, nodes);
         survey = new Survey(term);
-        TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands);
+
         changes = new TabletChanges(term, nodes, tablets, commands);
         PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes);
+        TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
         catalogOperations = new CatalogOperations(term, nodes, tablets, placement, lifecycle);
         placementOperations = new PlacementOperations(term, survey, nodes, tablets, changes);
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations);

@@ -1,9 +1,12 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.placement.Server.Liveness;
 import io.minitable.control.state.TableTablets;
+import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.ReplicaCondition;
 import io.minitable.protocol.SealTabletRequest;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
@@ -12,21 +15,27 @@ import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts the tablets of new tables, seals those of retired ones, and deletes the replicas that nothing needs. */
 final class TableLifecycle {
+    private static final Logger LOG = LoggerFactory.getLogger(TableLifecycle.class);
     private static final Duration CREATE_INTERVAL = Duration.ofMillis(500);
 
     private final Term term;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final TabletCommands commands;
+    private final PlacementDriver placement;
 
-    TableLifecycle(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands) {
+    TableLifecycle(
+            Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands, PlacementDriver placement) {
         this.term = term;
         this.nodes = nodes;
         this.tablets = tablets;
         this.commands = commands;
+        this.placement = placement;
     }
 
     void startOrSeal(TableTablets table, TabletEntry entry) {
@@ -54,6 +63,10 @@ final class TableLifecycle {
                 || !tablets.status(tabletId).nextCommand.tryRenew(term.nowNanos(), CREATE_INTERVAL)) {
             return;
         }
+        if (waitsForALostFounder(tablet)) {
+            remake(tabletId);
+            return;
+        }
         for (NodeRef voter : tablet.getVotersList()) {
             if (nodes.isUp(voter.getId())
                     && tablets.replica(voter.getId(), tabletId).isEmpty()) {
@@ -63,6 +76,31 @@ final class TableLifecycle {
                 commands.send(voter, TabletAdminMethods.CREATE, request);
             }
         }
+    }
+
+    private boolean waitsForALostFounder(TabletDescriptor tablet) {
+        List<Long> founders = NodeTracker.ids(tablet.getVotersList());
+        return founders.stream().anyMatch(id -> nodes.liveness(id) == Liveness.GONE)
+                && founders.stream()
+                        .filter(nodes::isUp)
+                        .flatMap(id -> tablets.replica(id, tablet.getTabletId()).stream())
+                        .anyMatch(replica -> replica.getCondition() == ReplicaCondition.REPLICA_REJOINING);
+    }
+
+    /** No client learns of a tablet before it has started, so an empty one with a new id can take its place. */
+    private void remake(long tabletId) {
+        var _ = placement.placeNew(1).thenAccept(placed -> {
+            if (placed.getFirst().size() == term.settings().tabletReplicas()) {
+                LOG.info("Making tablet {} again, since it waits for a server that is lost", tabletId);
+                var _ = term.log()
+                        .propose(ControlCommand.newBuilder()
+                                .setForceTablet(ControlCommand.ForceTablet.newBuilder()
+                                        .setTabletId(tabletId)
+                                        .setOnlyIfUnstarted(true)
+                                        .setEmptyOn(ControlCommand.NodeSet.newBuilder()
+                                                .addAllNodes(placed.getFirst()))));
+            }
+        });
     }
 
     private void seal(TabletDescriptor tablet) {

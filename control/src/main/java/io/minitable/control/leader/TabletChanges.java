@@ -70,7 +70,7 @@ final class TabletChanges {
         Move move = status.move;
         TabletDescriptor tablet =
                 term.directory().tablet(tabletId).map(TabletEntry::getTablet).orElse(null);
-        if (move == null || tablet == null || tablet.getSealed() || isHopeless(tablet, move)) {
+        if (move == null || tablet == null || isRetired(tablet) || isHopeless(tablet, move)) {
             end(tabletId);
         } else if (hasArrived(tablet, move)) {
             status.pinnedUntil.set(
@@ -81,6 +81,11 @@ final class TabletChanges {
                     .filter(_ -> status.nextCommand.tryRenew(term.nowNanos(), TabletCommands.REPEAT_INTERVAL))
                     .ifPresent(leader -> sendReplicas(leader, tabletId, nodes.refs(move.replicas())));
         }
+    }
+
+    /** Its move would only delay the seal that a drop or truncation waits for. */
+    private boolean isRetired(TabletDescriptor tablet) {
+        return term.directory().table(tablet.getTableId()).orElseThrow().isRetired();
     }
 
     private void sendReplicas(NodeRef leader, long tabletId, List<NodeRef> voters) {

@@ -10,6 +10,7 @@ import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.PluginBytes;
 import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Catalog;
 import io.minitable.rpc.Messages;
 import java.util.Collection;
@@ -153,7 +154,11 @@ public final class ControlState {
 
     /** Returns the tablet that holds the range from now on. */
     private long force(ControlCommand.ForceTablet command) {
-        TabletDescriptor lost = directory.requireTablet(command.getTabletId()).getTablet();
+        TabletEntry entry = directory.requireTablet(command.getTabletId());
+        if (command.getOnlyIfUnstarted() && entry.getStarted()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + command.getTabletId() + " has started");
+        }
+        TabletDescriptor lost = entry.getTablet();
         catalog()
                 .table(lost.getTableId())
                 .ifPresent(table -> catalog.put(SampleBands.rebuilt(table.descriptor(), catalog::nextId)));

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Key;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.Mutation;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -138,6 +140,44 @@ class SourceScenarioTest {
     }
 
     @Test
+    void aTableMayBeTruncatedWhileItsTabletHasFourVoters() {
+        world.await(cluster.control().createTable("other", Workload.SCHEMA, List.of(), List.of()));
+        TabletRoute route = route("other");
+        List<String> holders =
+                route.getReplicasList().stream().map(NodeRef::getName).toList();
+        String spare = cluster.nodes(NodeRole.TABLET).stream()
+                .map(SimulatedNode::name)
+                .filter(name -> !holders.contains(name))
+                .findFirst()
+                .orElseThrow();
+        // The first leader is the one to leave, and its successor is never told to remove it.
+        world.network()
+                .hold(packet -> packet.method().equals(TabletAdminMethods.SET_REPLICAS)
+                        && !packet.to().equals(holders.getFirst()));
+        var _ = cluster.control().moveTablet(route.getTabletId(), holders.getFirst(), spare);
+        cluster.await("four voters", () -> route("other").getReplicasCount() == 4);
+        world.await(cluster.control().truncateTable("other"));
+        assertThat(route("other").getReplicasCount()).isEqualTo(4);
+        cluster.heal();
+        cluster.await(
+                "three voters",
+                () -> Simulation.isWhole(cluster) && route("other").getReplicasCount() == 3);
+    }
+
+    @Test
+    void aTabletThatNeverStartedIsMadeAgainIfItsFoundersRestartAndOneIsLost() {
+        world.network().hold(packet -> packet.method().equals(TabletAdminMethods.CREATE));
+        var _ = cluster.control().createTable("other", Workload.SCHEMA, List.of(), List.of());
+        cluster.await("the table", () -> cluster.tablets().size() == 2);
+        TabletRoute stillborn = route("other");
+        cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::kill);
+        cluster.node(stillborn.getReplicas(0).getName()).wipe();
+        cluster.heal();
+        cluster.await("the new tablet", () -> Simulation.isWhole(cluster));
+        assertThat(route("other").getTabletId()).isNotEqualTo(stillborn.getTabletId());
+    }
+
+    @Test
     void aDiskMayBeLostBeforeAnotherServerHasHeardOfTheTablet() {
         cluster.nodes(NodeRole.TABLET).stream()
                 .filter(node -> !replicas().contains(node))
@@ -226,7 +266,15 @@ class SourceScenarioTest {
     }
 
     private TabletRoute route() {
-        return cluster.tablets().getFirst().getRoute();
+        return route("docs");
+    }
+
+    private TabletRoute route(String table) {
+        return cluster.tablets().stream()
+                .filter(tablet -> tablet.getTableName().equals(table))
+                .findFirst()
+                .orElseThrow()
+                .getRoute();
     }
 
     private List<SimulatedNode> replicas() {

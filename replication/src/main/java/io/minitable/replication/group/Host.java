@@ -142,7 +142,7 @@ public final class Host<R> implements ReplicationHost<R> {
     @Override
     public CompletableFuture<Void> create(long groupId, StateMachine<R> machine) {
         List<NodeRef> voters = machine.founders().orElseThrow().getVotersList();
-        checkArgument(!voters.isEmpty() && voters.size() <= Members.MAX_VOTERS, "a group has 1 to 3 voters");
+        checkArgument(!voters.isEmpty() && voters.size() <= Members.MAX_VOTERS + 1, "a group has 1 to 4 founders");
         Replica<R> replica = adopt(groupId);
         if (replica == null) {
             return Futures.done();
