@@ -37,3 +37,28 @@ succeeds and carries the ceiling; only heartbeats are refused past it, which sen
 cuts off the leader or restarts all three. Every 50 ms it notes the true time at which each timestamp could first have
 been proposed, and checks the nodes' ages against it. Monotonic clocks do not drift there, so the 0.1% allowance for
 drift is reasoned (twice NTP's greatest slew), not tested.
+
+## Tablets that outrun the break
+
+Without controllers a tablet counts on by a microsecond a request. A break starts 1 s above the ceiling, so after a million requests,
+and with dates that are behind, timestamps from the outage passed for new ones.
+
+| option | verdict |
+| --- | --- |
+| A larger margin | Every quick restart would put the clock that far ahead of the date, for good, and no margin is always enough. |
+| Refuse writes at the margin. | Writes must not need the controllers. |
+| Cap the watermark at the clock. | Wrong way round: the answer then lacks old writes, and looks newest. |
+| Ask the tablet servers before starting. | One that is cut off is the one that matters. |
+| **The tablet holds its changes back, and asks for a leap.** | The watermark is a minimum, so silence keeps it stale. |
+
+The span that a tablet covered without a clock is replicated state, so a new leader or a split's child knows it too. A tablet is also
+far ahead of its own proposals when its leader is merely cut off from the controllers and clients bring newer timestamps. So the clock
+leaps only if a break lies inside the span.
+
+`SourceScenarioTest` stands in for the million requests with one that follows a late timestamp, as a chain across tablets would.
+
+Without the fix it fails with an age of 0 for an answer at least 5.2 s old.
+
+Before the leap, a client could carry the lead to another table. Refusing every timestamp above the clock would stop that, but would
+also refuse writes for as long as forced controllers were behind. So they are refused only for 30 s after a break. What that leaves
+is in `docs/guarantees.md`.

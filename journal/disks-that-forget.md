@@ -1,5 +1,7 @@
 # Rejoining after a restart
 
+[one-lost-disk.md](one-lost-disk.md) later changed whom a learner waits for, how a first life is proved, and what a kill costs.
+
 ## The problem
 
 In a prototype, an old disk plus a leader's crash lost 100 acknowledged writes. The design's answer is that every restarted

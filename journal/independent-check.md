@@ -97,7 +97,7 @@ No lost write, wrong sample, falling watermark or understated age was seen.
 | break | how it showed | outcome |
 | --- | --- | --- |
 | One emptied disk blocked a tablet for good, and its table's watermark with it. It was shown as `moving`, with a leader. | Seed 3. A move had removed the old voter after the other had already died, so the removal could never commit. | `3f765ef` shrinks the window from 600 ms to one round trip, and `7168e1f` shows the tablet as `unavailable`. |
-| One lost disk blocked a tablet that had been made while another of its servers was paused. | Seed 3 again, on a later commit: once in about 28 rounds. The paused server heard of the group from a peer, so it counted as restarted, and waited for the lost identity. | **Not fixed.** It needs a change to the rule for rejoining, and came too late for a review. |
+| One lost disk blocked a tablet that had been made while another of its servers was paused. | Seed 3 again, on a later commit: once in about 28 rounds. The paused server heard of the group from a peer, so it counted as restarted, and waited for the lost identity. | Fixed later; see [one-lost-disk.md](one-lost-disk.md). |
 | A fold advances by one microsecond a transaction while five or more generations overlap in time, as they could behind a lagging tablet. | Reading `Band.nextStep`, then a probe of the store alone. A fold of 400 µs took 27 ms with four such generations and 10 s with five. The row count stayed right. | Introduced by `468d52b`, and fixed after the last run of this check: a step now takes in all the generations that it cannot avoid. `LargeFoldTest` has the case. |
 | A statement that met a `TRUNCATE` from another gateway failed with `42P01`. | All of the first three runs. A listing met its tablets after the point of retry, and a statement was retried only once. | Fixed **by the checker**, with a test, in `3659f23`. |
 | `SELECT pg_typeof(count(*)) FROM t` gave a row for each row of `t`. | Probe. | Fixed in `ebf26c6`. |
@@ -110,15 +110,16 @@ again.
 **One stall is unexplained.** Of two runs under libfaketime, seed 8 passed. In seed 22, before the first fault, new
 replicas stopped fetching snapshots for ten minutes, and two writes reached the 5 minute `statement_timeout`. No answer
 was wrong. The test's own process, which had the library loaded but a true date, hung as well, with a sample server
-paused. That points at the library, and a paused sample server alone did not stall a move. But a native wait on the wall
-clock, in RocksDB say, has not been ruled out, so progress while a date jumps is not established.
+paused. That points at the library, and a paused sample server alone did not stall a move. 
+
+A later search for waits on the wall clock found none that work depends on. The servers' Java code has none. For the native ones, a
+preloaded library logged every timed wait whose deadline was a date, in a local cluster that loaded 100,000 rows, ran 25 s of writes
+and queries, and drained a server by six snapshots. There were three kinds: DuckDB's idle threads (0.5 s), a timer in RocksDB (1 and
+10 s, taken to be its periodic statistics and log flush), and the JDK's idle pool threads (30 and 60 s). Idle threads are woken by new
+work. The run had no write stall in RocksDB, and the stall was not reproduced, so libfaketime remains the suspect and no more.
 
 ## What still differs from the interface
 
-- **A disk that is lost just as a tablet is made can block it** until `force_tablet`, if another of its servers missed the
-  making. `PromisesTest` can meet this and fail; it is right to.
-- **A voter that is lost for good within one round trip of a move's removal still blocks its tablet** until
-  `force_tablet`. No write is lost, but the interface says that a deleted folder rejoins.
 - **Watermarks are monotonic for each table.** The interface's sentence can be read as covering all tables.
 - **A read before a `TRUNCATE` cannot be repeated.** A pinned block or `read_at` that reaches back over one gets `72000`.
 - With the controllers down, a gateway says `42P01` for a table that it has not heard of, though it cannot know.
@@ -142,4 +143,5 @@ never changed again, and the shards that it feeds were never completed. The run 
 
 So narrowing the window to one round trip was not enough, and `PromisesTest` can fail on it. The test stands as it is. The cure is to go
 on without an operator when a new identity answers at the lost voter's address: whatever two voters committed is on the survivor, and
-whatever was committed after a promotion is on the survivor or the learner. That is **not built**.
+whatever was committed after a promotion is on the survivor or the learner. That was not built: moves no longer pass through two voters.
+[one-lost-disk.md](one-lost-disk.md) has that, and the cure for a founder that missed the making.

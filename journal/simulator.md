@@ -47,7 +47,7 @@ finds the drift.
 One run found the only wrong answer, in 1 of 10,000 seeds: **an understated age**, 150 ms for at least 355. While the
 controllers are down, tablets count on past the clock's ceiling by a microsecond a request. After a break the clock started
 at the ceiling plus one, so a watermark from the outage passed for a new one. It now starts a second higher, or at the date.
-What remains open is an outage with more than a million requests in a row *and* controllers whose dates are behind.
+For more than a million requests in a row, see [cluster-clock.md](cluster-clock.md).
 
 Most of the others were a system that stuck, so the demand for progress after healing has earned more than the checks.
 
@@ -63,6 +63,7 @@ That hid how long the moment was: a voter counted as working for 600 ms after it
 third voter well after the second had died. Now it removes one only in the turn in which the other has answered.
 `aVoterThatIsLostDuringAMoveAlmostNeverLeavesTheGroupStuck` loses the voter at 120 instants of a move, and none sticks. The
 window is one round trip, not zero; closing it needs joint consensus or a correct quorum of four, which MicroRaft lacks.
+[one-lost-disk.md](one-lost-disk.md) closed it later.
 
 ## Where the simulator was wrong
 

@@ -1,6 +1,7 @@
 package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Key;
 import io.minitable.protocol.GroupBatch;
@@ -196,6 +197,8 @@ class SourceScenarioTest {
     @ValueSource(longs = {0, 400_000, 900_000, 2_000_000, 60_000_000})
     void aWatermarkFromAnOutageOfTheClockDoesNotPassForANewOne(long requestsMeanwhile) {
         TabletRoute route = route();
+        // The cluster's start is a break too, and countOn would be refused so soon after one.
+        world.runFor(Duration.ofSeconds(30));
         List<SimulatedNode> controllers = cluster.nodes(NodeRole.CONTROLLER);
         controllers.forEach(SimulatedNode::crash);
         controllers.forEach(controller -> controller.setDateError(Duration.ofHours(-1)));
@@ -211,6 +214,14 @@ class SourceScenarioTest {
         cluster.heal();
         assertThat(writesDuring(Duration.ofSeconds(5))).isPositive();
         assertThat(cluster.operator().agent().clock().lowerBoundMicros()).isGreaterThan(tabletTime() - 1_000_000);
+    }
+
+    @Test
+    void justAfterABreakNoClientCanCarryAnotherTabletsLeadToThisOne() {
+        TabletRoute route = route();
+        cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::restart);
+        world.runFor(Duration.ofSeconds(5));
+        assertThatThrownBy(() -> countOn(route, 300_000)).hasMessageContaining("ahead of this node's clock");
     }
 
     /** Leaves the tablet's time where so many requests would, by one that follows them on another tablet. */

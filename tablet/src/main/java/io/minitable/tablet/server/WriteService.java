@@ -17,6 +17,7 @@ import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Mutations;
+import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -112,9 +113,9 @@ public final class WriteService {
         if (latest > Long.MAX_VALUE / 2) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(latest + " is not a timestamp");
         }
-        if (now != 0 && latest > now + MAX_LEAD_MICROS) {
+        if (now != 0 && (latest > now + MAX_LEAD_MICROS || Overrun.awaitsLeap(latest, clock))) {
             // Worth a retry: the cluster's clock may have leapt, and this node not have heard yet.
-            throw SqlState.UNAVAILABLE.error("timestamp " + latest + " is far ahead of this node's clock");
+            throw SqlState.UNAVAILABLE.error("timestamp " + latest + " is ahead of this node's clock");
         }
         for (Mutation mutation : request.getMutationsList()) {
             if (mutation.getKind() == Mutation.Kind.UNRECOGNIZED) {

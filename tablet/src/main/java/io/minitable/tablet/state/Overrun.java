@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.core.Micros;
 import io.minitable.protocol.TabletOverrun;
 import io.minitable.rpc.ClusterClock;
 
@@ -10,6 +11,8 @@ import io.minitable.rpc.ClusterClock;
  */
 public final class Overrun {
     private static final long MARGIN_MICROS = ClusterClock.OVERRUN_MICROS / 2;
+
+    private static final long AFTER_BREAK_MICROS = 30 * Micros.PER_SECOND;
 
     private Overrun() {}
 
@@ -28,6 +31,20 @@ public final class Overrun {
         return overrun.getTo() != 0
                 && clock.maxAgeMicros(overrun.getFrom()).isEmpty()
                 && clock.maxAgeMicros(overrun.getTo()).isPresent();
+    }
+
+    /**
+     * Whether a client's timestamp is ahead of a clock that has only just started again, and so comes from an overrun that
+     * the clock has yet to leap over. Later on it is let through, lest a clock that is behind for good stop the writes.
+     */
+    public static boolean awaitsLeap(long timestamp, ClusterClock clock) {
+        long lower = clock.lowerBoundMicros();
+        if (timestamp <= lower || lower == 0) {
+            return false;
+        }
+        long upper = lower + clock.maxAgeMicros(lower).orElse(0);
+        return timestamp > upper
+                && clock.maxAgeMicros(upper - AFTER_BREAK_MICROS).isEmpty();
     }
 
     /** Whether the clock is past the overrun, and did not start within it. */

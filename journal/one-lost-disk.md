@@ -1,0 +1,75 @@
+# One lost disk, with no operator
+
+## The problem
+
+The interface says that a node whose folder was deleted rejoins. In three cases it blocked a tablet until `force_tablet`
+instead. The independent check met the first two, and the first failed the test suite once.
+
+| case | why it blocked |
+| --- | --- |
+| A disk is lost during a move. | The move passed through two voters, which need each other. |
+| A tablet is made while one server is paused, and another's disk is lost. | The paused server heard of the group from a peer, counted as restarted, and waited for the lost one. |
+| Everything is killed, and one folder is deleted. | Only a clean stop could show that a disk was not an old copy. |
+
+The rule stayed the same throughout: any restarted disk may be an old copy, even while another has been emptied.
+
+## Moves
+
+| option | verdict |
+| --- | --- |
+| Go on from the survivor and the learner once a new identity answers at the lost address. | The first plan. It does nothing for a machine that never answers again, and is a second way to change members. |
+| Joint consensus | MicroRaft has none. |
+| Four voters | Ruled out long ago, because MicroRaft commits on two of four. |
+| **Four voters, and a fifth that does not exist** | Three of those five is a true majority of the four. It takes one method in `Model`. |
+
+So the learner is promoted first, and the old voter removed afterwards. The 2 ms rule that narrowed the window is gone.
+
+That needs a learner that can join while the voter that it replaces is dead. It may now leave out one of three voters. If a
+promotion was committed, two of the three have it, so one that reports does. If it was not, the learner has acted only among four
+voters, and any two majorities of four share a node besides the learner.
+
+It also needs restarted voters to wait for the learner. Otherwise a learner that alone has its promotion can stand for election,
+take a vote that is then forgotten, and share a term with a second leader. That was found on paper.
+
+## Groups younger than the process
+
+The proof of a first life used to travel in the command to create the tablet, so a replica that came any other way had none. But
+the server already knew the first id given out after it started. It now judges for itself, for founders, children and snapshots
+alike, and the boot id has left the command.
+
+## After a kill
+
+Two histories leave the same bytes on the two surviving disks. In one, all three are killed at once. In the other, C is killed,
+B is copied, A and B commit a write, A is emptied and B put back. So the evidence has to lie outside the disks.
+
+| option | verdict |
+| --- | --- |
+| Count the new identity as the old one's report. | It loses that write in silence: 171 of 500 seeds of the replication simulation diverged. |
+| Record at the controllers that a group goes on without a voter. | Writes would depend on the controllers, and their own group has nobody to tell. |
+| Inode numbers and change times | They notice `cp`, but not a snapshot of the volume. |
+| **A bookmark in the machine's memory** | No restoring of a disk puts it back. It costs one 16-byte write to `/dev/shm` for each sync. |
+
+A log that reaches its bookmark is as good as one that stopped cleanly, and the numbered lives of `disks-that-forget.md` do the
+rest. After a loss of power there is no evidence anywhere, and the tablet still waits for an operator.
+
+## What the simulator found
+
+It used to lose a node only while every group was at rest. It now does so at any moment, and aims at the promotion, at an absent
+founder and at a kill of everything. In 500 seeds, replicas joined early 1,755 times as new, 3,270 times as learners and 855 times as
+vouched for.
+
+| seeds | fault | fix |
+| --- | --- | --- |
+| 2 of 500 | A stale message made a dead identity a learner, and restarted voters waited for it. | A node is added only once it has answered. The controllers' own group also drops stray learners. |
+| 1 of 500 | A survivor was not vouched for. The likely cause was a late inquiry of an earlier life, which its witness counted as a later one. | A witness takes only a higher number, and a replica that is refused picks a new one. That also gives all witnesses the same number, which they could lack before. |
+| 1 of 3,000 | `TRUNCATE` copied four voters, and the founders halted. | Four may found a group. The directed test then showed an older fault: a move that lasts starves the seal. |
+| 1 of 3,000 | `TRUNCATE` just after a kill of everything, onto the emptied server. | A tablet that has not started holds nothing, so the controllers make it again. |
+
+Each new rule was then broken on purpose, for 500 seeds of the replication simulation.
+
+| bug | seeds that diverged |
+| --- | --- |
+| The bookmark's position is ignored. | 38 |
+| Later lives are ignored. | 109 |
+| Every group counts as new. | 18 |
+| There is no fifth voter. | **0.** Only `fourVotersCommitNothingOnTwoOfThem` guards this. |
