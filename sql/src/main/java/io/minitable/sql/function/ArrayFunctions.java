@@ -64,6 +64,10 @@ public final class ArrayFunctions {
         registry.defineLenient(
                 "array_remove(array, element) $0",
                 call -> call.fill("list_filter({0}, lambda item: item IS DISTINCT FROM {1})"));
+        registry.defineLenient(
+                "array_replace(array, element, element) $0",
+                call -> call.fill(
+                        "list_transform({0}, lambda item: CASE WHEN item IS DISTINCT FROM {1} THEN item ELSE {2} END)"));
         registry.defineLenient("array_append(array, element) $0", call -> call.fill("list_concat({0}, [{1}])"));
         registry.defineLenient("array_prepend(element, array) $1", call -> call.fill("list_concat([{0}], {1})"));
         registry.defineLenient(

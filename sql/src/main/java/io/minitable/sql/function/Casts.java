@@ -134,7 +134,7 @@ public final class Casts {
             case TIME -> checked("\\s*\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?\\s*", "22007", to);
             case INTERVAL ->
                 checked(
-                        "(?i)\\s*(-?\\d+ ?(years?|months?|mons?|weeks?|days?|hours?|minutes?|mins?|seconds?|secs?|milliseconds?)\\s*)+"
+                        "(?i)\\s*(-?\\d+ ?(years?|months?|mons?|weeks?|days?|hours?|minutes?|mins?|seconds?|secs?|milliseconds?|ms)\\s*)+"
                                 + "|\\d+:\\d\\d:\\d\\d(\\.\\d{1,6})?|-?\\d+\\.\\d{1,6} ?seconds?",
                         "22007",
                         to);

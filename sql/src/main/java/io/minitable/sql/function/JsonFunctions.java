@@ -28,6 +28,7 @@ public final class JsonFunctions {
                 "json number or time(text) text",
                 "CASE WHEN regexp_matches({0}, '[:IN]') THEN '\"' || regexp_replace(regexp_replace({0}, ' ', 'T'),"
                         + " '(:.*[-+]\\d\\d)$', '\\1:00') || '\"' ELSE {0} END");
+        registry.expand("json_build_array(any...) json", JsonFunctions::array);
         registry.expand("json_build_object(any, any...) json", JsonFunctions::object);
     }
 
@@ -46,6 +47,12 @@ public final class JsonFunctions {
             return typing.call("trusted json", typing.call("json number or time", text));
         }
         throw Errors.unsupported("JSON of a value of type " + type);
+    }
+
+    private static Scalar array(Typing typing, List<Scalar> arguments) {
+        List<Scalar> parts = new ArrayList<>(List.of(Constant.text(", ")));
+        arguments.forEach(argument -> parts.add(element(typing, argument)));
+        return enclosed(typing, "[", typing.call("concat_ws", parts), "]");
     }
 
     private static Scalar object(Typing typing, List<Scalar> arguments) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /** {@code to_char} of numbers, for constant layouts of digits, commas and a point, with fixed text around them. */
 final class NumberLayout {
     private static final Pattern LAYOUT = Pattern.compile(
-            "(?<fill>FM|fm)?(?<before>[$€£]?)(?<whole>[90](?:[90,G]{0,30}[90])?)(?:[.D](?<fraction>[90]{1,15}))?(?<after>[ %]*)");
+            "(?<fill>FM|fm)?(?<before>[$€£]?)(?<whole>[90](?:[90,G]{0,30}[90])?)(?:[.D](?<fraction>[90]{1,15}))?(?<after>([ %]|\"[^\"\\\\]{0,99}\"){0,99})");
 
     private NumberLayout() {}
 
@@ -41,7 +41,7 @@ final class NumberLayout {
         return Template.fill(
                 "(" + Template.text(layout.group("before")) + " || "
                         + (fill ? chosen : "lpad(" + chosen + ", " + width + ", ' ')") + " || "
-                        + Template.text(layout.group("after")) + ")",
+                        + Template.text(layout.group("after").replace("\"", "")) + ")",
                 rounded(call, fraction.length()));
     }
 

@@ -19,11 +19,15 @@ final class TextFunctions {
     private static final int MAX_BUILT_BYTES = 1 << 16;
 
     private static final Constant SPACE = Constant.text(" ");
-    private static final Pattern FORMAT_PART = Pattern.compile("%([0-9]{1,4}\\$)?([sIL%]?)|[^%]+");
+    private static final Pattern FORMAT_PART = Pattern.compile("%([0-9]{1,4}\\$)?(-?[1-9][0-9]{0,2})?([sIL%]?)|[^%]+");
 
     private TextFunctions() {}
 
     static void register(Registry registry) {
+        // A negative width pads on the right, and no width cuts.
+        registry.define(
+                "in width(text, int4) text",
+                "CASE WHEN length({0}) >= abs({1}) THEN {0} WHEN {1} < 0 THEN rpad({0}, -{1}, ' ') ELSE lpad({0}, {1}, ' ') END");
         measures(registry);
         pieces(registry);
         joins(registry);
@@ -184,8 +188,8 @@ final class TextFunctions {
             List<Scalar> parts = new ArrayList<>(List.of(Constant.text("")));
             int position = 0;
             for (Matcher part = FORMAT_PART.matcher(layout); part.find(); ) {
-                if (part.group(2) == null || part.group(2).equals("%")) {
-                    parts.add(Constant.text(part.group(2) == null ? part.group() : "%"));
+                if (part.group(3) == null || part.group().equals("%%")) {
+                    parts.add(Constant.text(part.group(3) == null ? part.group() : "%"));
                     continue;
                 }
                 position = part.group(1) == null
@@ -194,7 +198,14 @@ final class TextFunctions {
                 if (position < 1 || position >= arguments.size()) {
                     throw SqlState.INVALID_PARAMETER_VALUE.error("too few arguments for format()");
                 }
-                parts.add(formatted(typing, part.group(2), output(typing, arguments.get(position))));
+                Scalar text = formatted(typing, part.group(3), output(typing, arguments.get(position)));
+                parts.add(
+                        part.group(2) == null
+                                ? text
+                                : typing.call(
+                                        "in width",
+                                        typing.call("concat", text),
+                                        Scalars.integer(Integer.parseInt(part.group(2)))));
             }
             return typing.call("concat", parts);
         }
