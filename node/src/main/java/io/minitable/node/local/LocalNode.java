@@ -48,6 +48,15 @@ public final class LocalNode {
             "-XX:-UsePerfData",
             "-Xms48m");
 
+    // Room for rare collections under load, given back when idle. bin/minitable has the same for 'node'.
+    private static final List<String> TABLET_SERVER_OPTIONS = List.of(
+            "-XX:MinHeapFreeRatio=70",
+            "-XX:MaxHeapFreeRatio=80",
+            "-XX:-G1UseAdaptiveIHOP",
+            "-XX:G1PeriodicGCInterval=30000",
+            "-XX:-G1PeriodicGCInvokesConcurrent",
+            "-XX:TrimNativeHeapInterval=30000");
+
     private final Path clusterDir;
     private final Layout layout;
     private final Layout.Slot slot;
@@ -127,6 +136,9 @@ public final class LocalNode {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
+        if (slot.role() == RoleName.TABLET) {
+            command.addAll(TABLET_SERVER_OPTIONS);
+        }
         command.add(slot.role() == RoleName.TABLET || slot.role() == RoleName.CONTROLLER ? "-Xmx512m" : "-Xmx2g");
         command.add("-Djava.io.tmpdir=" + runDir());
         Arrays.stream(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").split(" "))

@@ -30,7 +30,7 @@ final class ProposalTurns {
     /** A turn leaves time for its entries to commit, and for their clients to send the next writes. */
     private long intervalNanos() {
         long nanos = shortestNanos;
-        while (nanos < commitNanos * 3 / 2 && nanos < MAX_STRETCH * shortestNanos) {
+        while (nanos < commitNanos + shortestNanos / 3 && nanos < MAX_STRETCH * shortestNanos) {
             nanos *= 2;
         }
         return nanos;
