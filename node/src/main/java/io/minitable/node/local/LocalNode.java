@@ -50,8 +50,8 @@ public final class LocalNode {
 
     // Room for rare collections under load, given back when idle. bin/minitable has the same for 'node'.
     private static final List<String> TABLET_SERVER_OPTIONS = List.of(
-            "-XX:MinHeapFreeRatio=70",
-            "-XX:MaxHeapFreeRatio=80",
+            "-XX:MinHeapFreeRatio=60",
+            "-XX:MaxHeapFreeRatio=70",
             "-XX:-G1UseAdaptiveIHOP",
             "-XX:G1PeriodicGCInterval=30000",
             "-XX:-G1PeriodicGCInvokesConcurrent",
