@@ -65,6 +65,8 @@ vouched for.
 | 1 of 3,000 | `TRUNCATE` copied four voters, and the founders halted. | Four may found a group. The directed test then showed an older fault: a move that lasts starves the seal. |
 | 1 of 3,000 | `TRUNCATE` just after a kill of everything, onto the emptied server. | A tablet that has not started holds nothing, so the controllers make it again. |
 
+After these, seeds 2,000 to 7,999 passed on `83dd0a3`, and 0 to 1,999 on `3566dfa`.
+
 Each new rule was then broken on purpose, for 500 seeds of the replication simulation.
 
 | bug | seeds that diverged |

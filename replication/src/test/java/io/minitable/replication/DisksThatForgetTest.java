@@ -10,8 +10,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DisksThatForgetTest {
@@ -93,16 +95,17 @@ class DisksThatForgetTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anOldCopyIsNotTrustedInPlaceOfAnEmptiedDisk(boolean copiedAfterACleanStop) {
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void anOldCopyIsNotTrustedInPlaceOfAnEmptiedDisk(boolean killed, boolean copiedWhileStopped) {
+        Consumer<TestNode> stop = killed ? TestNode::kill : TestNode::stopCleanly;
         groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);
-        second.stopCleanly();
+        stop.accept(second);
         TestNode.Backup backup = second.backUp();
         second.start();
         groups.awaitSettled(GROUP);
-        backup = copiedAfterACleanStop ? backup : second.backUp();
-        third.stopCleanly();
+        backup = copiedWhileStopped ? backup : second.backUp();
+        stop.accept(third);
         groups.write(GROUP, 10);
         first.wipe();
         second.restore(backup);

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group goes on by itself after it loses one node for good, whenever that is safe. */
 class OneLostDiskTest {
@@ -152,30 +151,6 @@ class OneLostDiskTest {
                             .sum())
                     .isEqualTo(2);
         }
-    }
-
-    /** The copy is from the life that was killed, or from one that was followed by another. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anOldCopyOnAMachineThatKeptRunningIsNotTrusted(boolean livedAgain) {
-        groups.found(GROUP, 3);
-        groups.awaitSettled(GROUP);
-        if (livedAgain) {
-            second.kill();
-        }
-        TestNode.Backup backup = second.backUp();
-        if (livedAgain) {
-            second.start();
-            groups.awaitSettled(GROUP);
-        }
-        third.kill();
-        groups.write(GROUP, 10);
-        first.wipe();
-        second.restore(backup);
-        third.start();
-        world.runFor(Duration.ofSeconds(30));
-        assertThat(groups.leader(GROUP)).isEmpty();
-        assertThat(second.group(GROUP).status().waitingFor()).hasSize(1);
     }
 
     @Test
