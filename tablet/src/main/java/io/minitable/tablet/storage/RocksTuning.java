@@ -53,6 +53,8 @@ final class RocksTuning implements AutoCloseable {
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(4)
                 .setBytesPerSync(1 << 20)
+                // Otherwise a compaction queues whole files at the disk, ahead of the next sync of the log.
+                .setStrictBytesPerSync(true)
                 .setMaxOpenFiles(4096)
                 .setMaxManifestFileSize(16 << 20)
                 .setAllowFAllocate(false)
