@@ -39,13 +39,7 @@ class LargeFoldTest {
     @RepeatedTest(3)
     void aReadThatBeginsDuringAFoldSeesEachRowOnce(@TempDir Path folder) {
         try (ShardStorage storage = new DuckDbStorage(new World(1).start("sample", Settings.defaults()), folder)) {
-            ShardStore store = storage.open(1, SCHEMA);
-            store.addBand(BAND, HashBand.ALL);
-            store.replace(
-                    BAND,
-                    KeyRange.ALL,
-                    1,
-                    LongStream.range(0, ROWS).mapToObj(key -> row(key, 1)).toList());
+            ShardStore store = filled(storage, ROWS);
             for (long at = 2; at < 2 + FOLDS; at++) {
                 long time = at;
                 store.append(
@@ -75,15 +69,7 @@ class LargeFoldTest {
         long spanMicros = 300_000_000;
         int generations = 7;
         try (ShardStorage storage = new DuckDbStorage(new World(1).start("sample", Settings.defaults()), folder)) {
-            ShardStore store = storage.open(1, SCHEMA);
-            store.addBand(BAND, HashBand.ALL);
-            store.replace(
-                    BAND,
-                    KeyRange.ALL,
-                    1,
-                    LongStream.range(0, 2L * generations)
-                            .mapToObj(key -> row(key, 1))
-                            .toList());
+            ShardStore store = filled(storage, 2L * generations);
             for (int i = 0; i < generations; i++) {
                 long now = (i + 1) * spanMicros;
                 // One range lags, so each generation has changes from long before it was opened.
@@ -97,6 +83,17 @@ class LargeFoldTest {
             store.scan(BAND, KeyRange.ALL, generations * spanMicros, rows::add);
             assertThat(rows).hasSize(2 * generations).allMatch(row -> row.getCommitTimestamp() > 1);
         }
+    }
+
+    private static ShardStore filled(ShardStorage storage, long rows) {
+        ShardStore store = storage.open(1, SCHEMA);
+        store.addBand(BAND, HashBand.ALL);
+        store.replace(
+                BAND,
+                KeyRange.ALL,
+                1,
+                LongStream.range(0, rows).mapToObj(key -> row(key, 1)).toList());
+        return store;
     }
 
     private static void assertEachRowOnce(ShardStore store, long at) {
