@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
 import java.math.BigDecimal;
+import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,6 +16,8 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +41,24 @@ class JdbcTest {
     @BeforeEach
     void connect() throws SQLException {
         sql = Sql.connect(0);
+    }
+
+    @Test
+    void theDriverCanTurnABatchIntoAFewStatements() throws SQLException {
+        sql.run("CREATE TABLE j_batch (id integer PRIMARY KEY)");
+        String url = sql.connection().getMetaData().getURL();
+        Properties rewrite = new Properties();
+        rewrite.putAll(Map.of("user", "minitable", "reWriteBatchedInserts", "true"));
+        try (Connection connection = DriverManager.getConnection(url, rewrite);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO j_batch VALUES (?)")) {
+            for (int id = 0; id < 100; id++) {
+                insert.setInt(1, id);
+                insert.addBatch();
+            }
+            insert.executeBatch();
+        }
+        assertThat(sql.rows("SELECT count(*), count(DISTINCT _commit_ts) < 10 FROM j_batch"))
+                .matches("100\\|t.*");
     }
 
     /** On the sixth run the driver names the statement and switches to binary values. */

@@ -3,6 +3,7 @@ package io.minitable.cli.load;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -51,7 +52,7 @@ final class DelimitedRows implements RowSource {
     @Override
     public @Nullable Map<Integer, Optional<String>> next() throws IOException {
         for (CSVRecord record = nextRecord(); record != null; record = nextRecord()) {
-            if (!record.stream().allMatch(DelimitedRows::isBlank)) {
+            if (!isBlankFrom(record, 0)) {
                 String first = record.get(0);
                 totalsPlace =
                         !keepTotalRow && first != null && TOTALS.matcher(first).matches() ? place() : null;
@@ -83,14 +84,13 @@ final class DelimitedRows implements RowSource {
     }
 
     private Map<Integer, Optional<String>> row(CSVRecord record) {
-        if (record.size() < namedFields
-                || !record.stream().skip(positions.size()).allMatch(DelimitedRows::isBlank)) {
+        if (record.size() < namedFields || !isBlankFrom(record, positions.size())) {
             throw RowSource.badFile(
                     place(),
                     "it has " + record.size() + " values, but there are " + namedFields + " columns",
                     "A value that holds the delimiter or a line break needs quotes. Remove totals and notes.");
         }
-        if (namedFields > 1 && record.toList().equals(header.names())) {
+        if (namedFields > 1 && Arrays.asList(record.values()).equals(header.names())) {
             throw RowSource.badFile(place(), "it repeats the header", "Remove the line.");
         }
         Map<Integer, Optional<String>> row = new HashMap<>();
@@ -109,6 +109,15 @@ final class DelimitedRows implements RowSource {
             }
         }
         return row;
+    }
+
+    private static boolean isBlankFrom(CSVRecord record, int firstField) {
+        for (int field = firstField; field < record.size(); field++) {
+            if (!isBlank(record.get(field))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Ctrl-Z ends some files from Windows. */

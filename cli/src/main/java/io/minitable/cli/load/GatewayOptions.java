@@ -1,12 +1,17 @@
 package io.minitable.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
 import picocli.CommandLine.Option;
 
@@ -41,13 +46,15 @@ final class GatewayOptions {
             clusterDir == null ? port : LocalCluster.open(clusterDir).layout().basePort()
         });
         source.setDatabaseName("minitable");
-        source.setUser(user);
-        source.setPassword(System.getenv("PGPASSWORD"));
         if (authority != null) {
             source.setSslMode("verify-full");
             source.setSslRootCert(authority.toString());
         }
-        Connection connection = source.getConnection();
+        // Not through DriverManager, which takes a tenth of a second to load DuckDB's driver too.
+        Properties login = new Properties();
+        login.setProperty("user", user);
+        Optional.ofNullable(System.getenv("PGPASSWORD")).ifPresent(password -> login.setProperty("password", password));
+        Connection connection = requireNonNull(new Driver().connect(source.getURL(), login));
         // The driver asks for this machine's zone, and a file should not load differently on another.
         try (var statement = connection.prepareStatement("SELECT set_config('TimeZone', ?, false)")) {
             statement.setString(1, timeZone);

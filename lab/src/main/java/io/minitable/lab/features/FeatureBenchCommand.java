@@ -30,7 +30,7 @@ public final class FeatureBenchCommand implements Callable<Integer> {
             names = "--dir",
             required = true,
             paramLabel = "DIR",
-            description = "An empty folder, with room for 10 kB a row.")
+            description = "An empty folder, with room for 4 GB and 5 kB a row.")
     private Path dir = Path.of("");
 
     @Option(names = "--postgres", required = true, paramLabel = "DIR", description = "The bin folder of PostgreSQL 18.")
@@ -40,7 +40,7 @@ public final class FeatureBenchCommand implements Callable<Integer> {
     private Path launcher = Path.of("");
 
     @Option(names = "--rows", description = "In the table, and in a large file.")
-    private int rows = 300_000;
+    private int rows = 200_000;
 
     @Option(names = "--calls", description = "Single writes in a trial. The other small operations are in proportion.")
     private int calls = 1_000;

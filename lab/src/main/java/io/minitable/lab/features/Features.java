@@ -35,12 +35,8 @@ final class Features {
     private long firstNewId;
 
     /** One call of many. The number differs for each call of each round. */
-    private interface Call {
-        long make(Shop shop, long number) throws Exception;
-    }
-
-    private interface SqlCall {
-        long make(SqlShop shop) throws Exception;
+    private interface Call<S extends Shop> {
+        long make(S shop, long number) throws Exception;
     }
 
     Features(Stage stage, OrderFiles large, OrderFiles small, int calls) {
@@ -58,13 +54,13 @@ final class Features {
     }
 
     private List<Feature> reads() {
-        Call get = (shop, number) -> shop.get(orders.account(anyId(number)), anyId(number));
+        Call<Shop> get = (shop, number) -> shop.get(orders.account(anyId(number)), anyId(number));
         return List.of(
                 repeated("read by key", 1, 5 * calls, "", get),
                 repeated("read by key, 16 clients", CROWD, 20 * calls, "", get),
                 repeated("scan of 100 rows", 1, calls, "", (shop, number) -> shop.list(orders.account(anyId(number)))),
                 repeated("stream all rows", 1, 1, "", (shop, _) -> shop.listAll()),
-                inSql("COPY TO", SqlShop::copyOut));
+                inSql("COPY TO", 1, (shop, _) -> shop.copyOut()));
     }
 
     private List<Feature> queries() {
@@ -73,9 +69,12 @@ final class Features {
                 query("GROUP BY", "SELECT state, paid, sum(price * quantity), max(placed) FROM %s GROUP BY 1, 2"),
                 query("filter on text", "SELECT count(*), sum(price) FROM %s WHERE note LIKE '%%gift wrap%%' AND paid"),
                 query("top 10", "SELECT account, sum(price) FROM %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10"),
-                query(
-                        "sum over 1/256 of the keys",
-                        "SELECT sum(price) FROM %s WHERE account >= '7f' AND account < '80'"));
+                inSql(
+                        "sum over 100 rows",
+                        calls / 5,
+                        (shop, number) -> shop.query(
+                                "SELECT sum(price) FROM " + shop.table() + " WHERE account = ?",
+                                orders.account(anyId(number)))));
     }
 
     private List<Feature> loads() {
@@ -159,7 +158,7 @@ final class Features {
     }
 
     /** Each client waits for one call's answer before it makes the next. */
-    private Feature repeated(String name, int clients, int count, String changedTable, Call call) {
+    private Feature repeated(String name, int clients, int count, String changedTable, Call<Shop> call) {
         return new Feature(name, count, ALL, changedTable, (side, round, timer) -> {
             List<Shop> shops = new ArrayList<>();
             List<Callable<Long>> shares = new ArrayList<>();
@@ -181,7 +180,8 @@ final class Features {
         });
     }
 
-    private static long makeCalls(Call call, Shop shop, long first, long end, int step) throws Exception {
+    private static <S extends Shop> long makeCalls(Call<S> call, S shop, long first, long end, int step)
+            throws Exception {
         long sum = 0;
         for (long number = first; number < end; number += step) {
             sum += call.make(shop, number);
@@ -198,13 +198,13 @@ final class Features {
     }
 
     private Feature query(String name, String sql) {
-        return inSql(name, shop -> shop.query(sql.formatted(shop.table())));
+        return inSql(name, 1, (shop, _) -> shop.query(sql.formatted(shop.table())));
     }
 
-    private Feature inSql(String name, SqlCall call) {
-        return new Feature(name, 1, BOTH_SQL, "", (side, _, timer) -> {
+    private Feature inSql(String name, int count, Call<SqlShop> call) {
+        return new Feature(name, count, BOTH_SQL, "", (side, round, timer) -> {
             try (SqlShop shop = stage.openSql(side, ORDERS)) {
-                return timer.time(() -> call.make(shop));
+                return timer.time(() -> makeCalls(call, shop, (long) round * count, (round + 1L) * count, 1));
             }
         });
     }
