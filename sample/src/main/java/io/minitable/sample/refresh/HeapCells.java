@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeapCells implements Cells {
     /** Their answer then fits in a page. */
-    static final long MAX_BYTES = PageSource.PAGE_BYTES;
+    private static final long MAX_BYTES = PageSource.PAGE_BYTES;
 
-    static final int CELL_BYTES = 120;
+    private static final int CELL_BYTES = 120;
     private static final int VALUE_BYTES = 48;
     private static final int MAX_BYTES_A_CHARACTER = 3;
     private static final int MAX_DECIMAL_DIGITS = 38;
@@ -67,13 +67,8 @@ final class HeapCells implements Cells {
 
     @Override
     public boolean add(EngineSession session, String signedRows, Reach reach) {
-        return load(session, sql.cellsOf(signedRows, reach), reach);
-    }
-
-    /** As {@link #add}, for the cells that a statement selects. */
-    boolean load(EngineSession session, String select, Reach reach) {
         long roughBytes = bytes;
-        try (ResultCursor rows = session.query(select)) {
+        try (ResultCursor rows = session.query(sql.cellsOf(signedRows, reach))) {
             for (var row = rows.next(); row != null; row = rows.next()) {
                 Place place = placeOf(row);
                 Number[] totals = totalsOf(row);

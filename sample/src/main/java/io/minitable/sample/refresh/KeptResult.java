@@ -23,6 +23,7 @@ public final class KeptResult implements AutoCloseable {
     private @Nullable CellSql sql;
     private @Nullable Lineage lineage;
     private long at;
+    private boolean tooManyForTheHeap;
 
     /** Set when the shape has failed or is too large, so that it is scanned until this expires. */
     private boolean givenUp;
@@ -88,20 +89,28 @@ public final class KeptResult implements AutoCloseable {
         lineage = view.lineage();
         at = view.at();
         givenUp = false;
+        keep(null);
+        var heap = new HeapCells(owner, planned);
+        if (!tooManyForTheHeap && planned.isPlain() && heap.suit(query) && owner.hasHeapRoom()) {
+            keep(heap);
+            session.begin();
+            try {
+                if (add(session, heap, rows)) {
+                    return heap;
+                }
+            } finally {
+                session.rollBack();
+            }
+        }
         var table = new TableCells(owner, planned, session, planned.cellsOf(rows, reach));
         keep(table);
-        var heap = new HeapCells(owner, planned);
-        // Half is left to grow into, since cells that outgrow the heap are scanned again.
-        if (planned.isPlain()
-                && heap.suit(query)
-                && table.count() <= owner.maxHeapCells()
-                && heap.load(session, table.selectAll(), reach)
-                && heap.bytes() <= HeapCells.MAX_BYTES / 2) {
-            keep(heap);
-            return heap;
-        }
-        heap.drop();
         return table;
+    }
+
+    private boolean add(EngineSession session, Cells kept, String signedRows) {
+        boolean fits = kept.add(session, signedRows, reach);
+        tooManyForTheHeap |= !fits;
+        return fits;
     }
 
     private boolean advance(EngineSession session, Cells kept, TimeWindow window, ShardView view, String columns) {
@@ -111,7 +120,7 @@ public final class KeptResult implements AutoCloseable {
             return true;
         }
         reach = reach.movedTo(window);
-        return kept.add(session, changes.get(), reach);
+        return add(session, kept, changes.get());
     }
 
     private void keep(@Nullable Cells newer) {

@@ -146,9 +146,9 @@ public final class KeptResults {
         garbage.add(table);
     }
 
-    /** The most cells that may be worth moving to the heap. None are once most of its budget is spent. */
-    long maxHeapCells() {
-        return heapBytes.get() < heapBudgetBytes * 3 / 4 ? HeapCells.MAX_BYTES / 2 / HeapCells.CELL_BYTES : -1;
+    /** Whether new shapes may go to the heap. The rest of its budget is for the old ones to grow into. */
+    boolean hasHeapRoom() {
+        return heapBytes.get() < heapBudgetBytes * 3 / 4;
     }
 
     /** Counts a change in the heap that cells take, and returns whether they are within its budget. */

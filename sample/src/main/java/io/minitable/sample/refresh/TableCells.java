@@ -42,14 +42,6 @@ final class TableCells implements Cells {
         }
     }
 
-    long count() {
-        return count;
-    }
-
-    String selectAll() {
-        return "FROM " + table;
-    }
-
     @Override
     public boolean suit(PartialQuery query) {
         return true;

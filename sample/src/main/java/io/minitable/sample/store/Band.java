@@ -185,8 +185,9 @@ final class Band {
                 ? 0
                 : session.execute("DELETE FROM " + base() + " AS base USING " + removed
                         + " AS removed WHERE base._id = removed._id AND base._commit_ts = removed._commit_ts");
+        // In order of key, so that a read of some keys skips most row groups of a large fold.
         long inserted = session.execute("INSERT INTO " + base() + " SELECT * EXCLUDE (_band, _sign, _ts, _due) FROM "
-                + added + " ANTI JOIN " + removed + " " + RowFormat.SAME_VERSION);
+                + added + " ANTI JOIN " + removed + " " + RowFormat.SAME_VERSION + " ORDER BY " + changes.keyColumns());
         hideUntilCommitted(session, added);
         long cancelled = ShardFile.count(session, added) - inserted;
         if (deleted + cancelled != removedCount) {

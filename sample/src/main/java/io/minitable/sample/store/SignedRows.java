@@ -1,8 +1,11 @@
 package io.minitable.sample.store;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.collect.Lists;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.engine.RowLayout;
 import io.minitable.engine.TableWriter;
 import io.minitable.protocol.RowChange;
 import java.util.ArrayList;
@@ -57,6 +60,12 @@ final class SignedRows {
             queuedBytes.addAndGet(bytes);
             queue.add(new Batch(band, List.copyOf(changes), first, last, bytes));
         }
+    }
+
+    synchronized String keyColumns() {
+        return format.layout().schema().keyColumns().stream()
+                .map(RowLayout::columnName)
+                .collect(joining(", "));
     }
 
     long queuedBytes() {

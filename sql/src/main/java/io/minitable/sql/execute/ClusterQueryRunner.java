@@ -202,7 +202,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
         return view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())) < twoRoundRows
                 ? samples.fetch(read, view, cancellation)
-                : Rounds.fetch(read, round -> samples.fetch(round, view, cancellation));
+                : Rounds.fetch(read, twoRoundRows, round -> samples.fetch(round, view, cancellation));
     }
 
     private io.minitable.client.Table sourceOf(Table.Stored table) {

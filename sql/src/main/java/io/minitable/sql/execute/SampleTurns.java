@@ -11,19 +11,23 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Lets a few sample queries at a time go to the shards. In a burst the others wait here, before they take a watermark,
- * so that their answers are late but not old. A slow query loses its turn and runs on beside the others.
+ * so that their answers are late but not old. A slow query loses its turn and runs on beside the others, unless many
+ * have done so, as when the shards are overloaded.
  *
  * <p>The queue is bounded by the gateway's sessions, each of which runs one query.
  */
 final class SampleTurns {
     private static final Duration TURN = Duration.ofSeconds(1);
+    private static final int MAX_SLOW = 16;
 
     private final Set<Turn> waiting = new LinkedHashSet<>();
+    private final Semaphore slow = new Semaphore(MAX_SLOW);
     private int free;
 
     private static final class Turn {
@@ -42,9 +46,7 @@ final class SampleTurns {
     <T> T inTurn(Duration longestWait, Cancellation cancellation, Supplier<T> work) {
         var turn = new Turn();
         var ended = new CompletableFuture<Boolean>();
-        var _ = turn.begun
-                .thenCompose(_ -> ended.completeOnTimeout(true, TURN.toMillis(), TimeUnit.MILLISECONDS))
-                .thenRun(this::passOn);
+        var _ = turn.begun.thenCompose(_ -> endedOrSlow(ended)).thenRun(this::passOn);
         try {
             if (enter(turn)) {
                 turn.begun.complete(true);
@@ -57,6 +59,18 @@ final class SampleTurns {
             leave(turn);
             ended.complete(true);
         }
+    }
+
+    private CompletableFuture<Boolean> endedOrSlow(CompletableFuture<Boolean> ended) {
+        return ended.copy()
+                .completeOnTimeout(false, TURN.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(hasEnded -> {
+                    if (hasEnded || !slow.tryAcquire()) {
+                        return ended;
+                    }
+                    var _ = ended.thenRun(slow::release);
+                    return CompletableFuture.completedFuture(false);
+                });
     }
 
     private synchronized boolean enter(Turn turn) {

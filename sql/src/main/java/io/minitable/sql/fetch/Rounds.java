@@ -15,13 +15,13 @@ import java.util.stream.Stream;
 public final class Rounds {
     private Rounds() {}
 
-    public static Feed fetch(Read.Partial read, Function<Read.Partial, Feed> shards) {
+    public static Feed fetch(Read.Partial read, long fewRows, Function<Read.Partial, Feed> shards) {
         Narrowing narrowing = read.narrowing();
         if (narrowing == null) {
             return shards.apply(read);
         }
         Map<PartialQuery, Queue<Feed.Chunk>> answered = new HashMap<>();
-        PartialQuery narrowed = narrowing.narrow(read.query(), query -> {
+        PartialQuery narrowed = narrowing.narrow(read.query(), fewRows, query -> {
             Queue<Feed.Chunk> chunks = new ArrayDeque<>();
             try (Feed feed = shards.apply(read.with(query))) {
                 Stream.generate(feed::next).takeWhile(Objects::nonNull).forEach(chunks::add);

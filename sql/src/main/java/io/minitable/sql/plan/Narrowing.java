@@ -20,9 +20,10 @@ public interface Narrowing {
     /**
      * The query to run instead, which may be one that was asked already. It has the same columns, and maybe more.
      *
+     * @param fewRows how many rows of a partial result cost less than narrowing does
      * @param shards runs a query on all the shards, and gives all their rows
      */
-    PartialQuery narrow(PartialQuery query, Function<PartialQuery, List<@Nullable Object[]>> shards);
+    PartialQuery narrow(PartialQuery query, long fewRows, Function<PartialQuery, List<@Nullable Object[]>> shards);
 
     /** What the first round does, for {@code EXPLAIN}. */
     String purpose();

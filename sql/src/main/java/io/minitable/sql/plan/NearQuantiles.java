@@ -32,6 +32,9 @@ record NearQuantiles(SqlType type, List<Double> quantiles, boolean withBounds) i
     private static final int MAX_HISTOGRAM_ROWS = 20_000;
     private static final int MAX_STRETCHES = 8;
 
+    /** A row that is sent to the gateway costs about this many that are finished on their shard. */
+    private static final int SENT_TO_FINISHED_COST = 5;
+
     /** Covers the rounding of logarithms. */
     private static final double MARGIN = 1e-9;
 
@@ -39,7 +42,8 @@ record NearQuantiles(SqlType type, List<Double> quantiles, boolean withBounds) i
     private record Stretch(int first, int last) {}
 
     @Override
-    public PartialQuery narrow(PartialQuery query, Function<PartialQuery, List<@Nullable Object[]>> shards) {
+    public PartialQuery narrow(
+            PartialQuery query, long fewRows, Function<PartialQuery, List<@Nullable Object[]>> shards) {
         int keyCount = query.getOutputsCount() - 1;
         String value = "(" + query.getOutputs(keyCount) + ")";
         List<@Nullable Object[]> histogram = shards.apply(query.toBuilder()
@@ -52,7 +56,11 @@ record NearQuantiles(SqlType type, List<Double> quantiles, boolean withBounds) i
                 .build());
         List<@Nullable Object[]> buckets =
                 histogram.stream().filter(row -> row[1] != null).toList();
-        if (buckets.isEmpty() || histogram.size() >= MAX_HISTOGRAM_ROWS) {
+        // Stretches move from one refresh to the next, and each move is a scan, where the plain query is refreshed.
+        double rows =
+                histogram.stream().mapToDouble(row -> Narrowing.number(row[2])).sum();
+        boolean areFew = rows < (double) fewRows * (query.getFinish().isEmpty() ? 1 : SENT_TO_FINISHED_COST);
+        if (areFew || buckets.isEmpty() || histogram.size() >= MAX_HISTOGRAM_ROWS) {
             return query;
         }
         List<Stretch> stretches = stretches(wantedBuckets(buckets));

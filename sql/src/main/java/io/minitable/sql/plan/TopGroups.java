@@ -27,7 +27,8 @@ record TopGroups(int keyCount, int totalColumn, long count) implements Narrowing
     private static final double MARGIN = 1 + 1e-9;
 
     @Override
-    public PartialQuery narrow(PartialQuery query, Function<PartialQuery, List<@Nullable Object[]>> shards) {
+    public PartialQuery narrow(
+            PartialQuery query, long fewRows, Function<PartialQuery, List<@Nullable Object[]>> shards) {
         long leaderCount = Math.max(LEAST_LEADERS, count * LEADERS_FOR_EACH);
         String hash = "CAST(hash(" + Narrowing.group(keyCount) + ") AS HUGEINT)";
         String order = "ORDER BY p" + totalColumn + " DESC NULLS FIRST";

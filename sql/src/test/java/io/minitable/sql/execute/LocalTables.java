@@ -173,7 +173,7 @@ final class LocalTables implements Namespace, AutoCloseable {
                                 .toList(),
                         rows));
             }
-            case Read.Partial partial -> Rounds.fetch(partial, round -> partial(round, parts));
+            case Read.Partial partial -> Rounds.fetch(partial, 0, round -> partial(round, parts));
         };
     }
 

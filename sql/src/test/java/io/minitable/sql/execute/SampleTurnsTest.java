@@ -11,6 +11,8 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.fetch.Cancellation;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SampleTurnsTest {
@@ -24,6 +26,24 @@ class SampleTurnsTest {
         var cancellation = new Cancellation();
         assertThat(turns.inTurn(FOREVER, cancellation, () -> turns.inTurn(FOREVER, cancellation, () -> "ran")))
                 .isEqualTo("ran");
+    }
+
+    @Test
+    void onlyABoundedNumberOfSlowQueriesRunBesideThoseWhoseTurnItIs() {
+        var wide = new SampleTurns(
+                Rate.WHOLE, new Settings(Map.of("gateway.sample_queries_at_once", "16")), new SimpleMeterRegistry());
+        var started = new AtomicInteger();
+        var end = new CompletableFuture<Boolean>();
+        for (int query = 0; query < 40; query++) {
+            Thread.startVirtualThread(() -> wide.inTurn(FOREVER, new Cancellation(), () -> {
+                started.incrementAndGet();
+                return end.join();
+            }));
+        }
+
+        await().atMost(Duration.ofMinutes(1)).during(Duration.ofMillis(1500)).until(() -> started.get() == 32);
+        end.complete(true);
+        await().until(() -> started.get() == 40);
     }
 
     @Test
