@@ -10,6 +10,7 @@ import java.time.Duration;
  * The controllers' settings.
  *
  * @param repairAfter how long a node may be silent before its replicas are rebuilt elsewhere
+ * @param balancePatience how long a difference in load must last before replicas move for it
  * @param movesPerServer the copies that a server sends or receives at once for balance; repairs may use twice as many
  * @param teamServers the servers that share a run of a new table's tablets
  */
@@ -18,6 +19,7 @@ public record ControlSettings(
         Duration repairAfter,
         SplitPolicy splits,
         boolean balance,
+        Duration balancePatience,
         int movesPerServer,
         int teamServers) {
 
@@ -43,6 +45,7 @@ public record ControlSettings(
                         settings.count("controller.split_writes_per_second", 5_000),
                         settings.duration("controller.split_patience", Duration.ofSeconds(10))),
                 settings.flag("controller.balance", true),
+                settings.duration("controller.balance_patience", Duration.ofMinutes(3)),
                 settings.count("controller.moves_per_server", 2),
                 settings.count("controller.team_servers", TablePlacer.USUAL_TEAM_SERVERS));
     }

@@ -1,6 +1,7 @@
 package io.minitable.control.leader;
 
 import com.google.protobuf.ByteString;
+import io.minitable.control.placement.Imbalances;
 import io.minitable.control.placement.Layout;
 import io.minitable.control.placement.LeaderBalancer;
 import io.minitable.control.placement.Move;
@@ -43,6 +44,9 @@ final class PlacementDriver {
     private final TabletTracker tablets;
     private final TabletChanges changes;
 
+    /** Used on the worker, by one pass at a time. */
+    private final Imbalances imbalances;
+
     private record Plan(List<Move> moves, List<LeaderBalancer.Handover> handovers) {}
 
     PlacementDriver(
@@ -53,6 +57,7 @@ final class PlacementDriver {
         this.nodes = nodes;
         this.tablets = tablets;
         this.changes = changes;
+        this.imbalances = new Imbalances(term.settings().balancePatience());
     }
 
     /** The replicas for new tablets. */
@@ -99,7 +104,8 @@ final class PlacementDriver {
         }
 
         CompletableFuture<Void> finish() {
-            return planner.call(() -> plan(picture.layout())).thenAccept(plan -> {
+            long nowNanos = term.nowNanos();
+            return planner.call(() -> plan(picture.layout(), nowNanos)).thenAccept(plan -> {
                 repairs = plan.moves().stream().anyMatch(move -> move.reason() == Move.Reason.REPAIR);
                 carryOut(plan, picture.placed);
             });
@@ -130,14 +136,15 @@ final class PlacementDriver {
         }
     }
 
-    private Plan plan(Layout layout) {
+    private Plan plan(Layout layout, long nowNanos) {
         ControlSettings settings = term.settings();
         List<Move> moves = new ArrayList<>(
                 new ReplicaRepairer(layout, settings.tabletReplicas(), 2 * settings.movesPerServer()).plan());
         if (!settings.balance()) {
             return new Plan(moves, List.of());
         }
-        moves.addAll(new ReplicaBalancer(layout, settings.movesPerServer()).plan());
+        moves.addAll(
+                new ReplicaBalancer(layout, settings.movesPerServer(), imbalances.lasting(layout, nowNanos)).plan());
         return new Plan(moves, new LeaderBalancer(layout).plan());
     }
 

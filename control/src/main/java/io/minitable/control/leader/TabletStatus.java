@@ -33,6 +33,7 @@ final class TabletStatus {
     private long reporterId = Tablet.NO_LEADER;
     private double smoothedWritesPerSecond;
     private long reportedNanos;
+    private long measuredSinceNanos;
     private OptionalLong hotSinceNanos = OptionalLong.empty();
 
     /** Takes the report unless it is a deposed leader's, and says which. */
@@ -46,6 +47,7 @@ final class TabletStatus {
             smoothedWritesPerSecond = writesPerSecond(nowNanos);
         } else {
             smoothedWritesPerSecond = newer.getWritesPerSecond();
+            measuredSinceNanos = nowNanos;
             nextSplit.clear();
             hotSinceNanos = OptionalLong.empty();
         }
@@ -75,7 +77,10 @@ final class TabletStatus {
 
     /** The load over the last minute or so. It also bridges a new leader's first reports, which start from zero. */
     double writesPerSecond(long nowNanos) {
-        double remembered = StrictMath.exp((reportedNanos - nowNanos) / SMOOTHING_NANOS);
+        // A tablet that has just split has no minute to look back on, and would seem idle beside the others.
+        double remembered = Math.min(
+                StrictMath.exp((reportedNanos - nowNanos) / SMOOTHING_NANOS),
+                (reportedNanos - measuredSinceNanos + 1.0) / (nowNanos - measuredSinceNanos + 1.0));
         return report.hasTablet()
                 ? remembered * smoothedWritesPerSecond + (1 - remembered) * report.getWritesPerSecond()
                 : 0;

@@ -24,10 +24,13 @@ public final class ReplicaBalancer {
     private final Layout layout;
     private final ReplicaChooser chooser;
     private final int transfersPerServer;
+    private final Set<Long> unevenIds;
 
     private record Option(Tablet tablet, Holder source, List<Holder> kept, int copysetCost) {}
 
-    public ReplicaBalancer(Layout layout, int transfersPerServer) {
+    /** Each move starts or ends on one of the uneven servers, which {@link Imbalances} finds. */
+    public ReplicaBalancer(Layout layout, int transfersPerServer, Set<Long> unevenIds) {
+        this.unevenIds = unevenIds;
         this.layout = layout;
         this.chooser = new ReplicaChooser(layout);
         this.transfersPerServer = transfersPerServer;
@@ -58,7 +61,7 @@ public final class ReplicaBalancer {
             if (holder.load <= heavy || sources.size() == HEAVY_SOURCES) {
                 break;
             }
-            if (holder.transfers < transfersPerServer) {
+            if (holder.transfers < transfersPerServer && isUneven(holder, target)) {
                 sources.add(holder);
             }
         }
@@ -88,10 +91,15 @@ public final class ReplicaBalancer {
             List<Holder> kept = new ArrayList<>(holders);
             kept.remove(source);
             if (source.load - layout.weight(tablet) > heavy
+                    && isUneven(source, target)
                     && ReplicaChooser.sharedHosts(target, kept) <= ReplicaChooser.sharedHosts(source, kept)) {
                 options.add(new Option(tablet, source, kept, chooser.copysetCost(target, kept)));
             }
         }
+    }
+
+    private boolean isUneven(Holder source, Holder target) {
+        return unevenIds.contains(source.id()) || unevenIds.contains(target.id());
     }
 
     private Move carryOut(Option option, Holder target) {

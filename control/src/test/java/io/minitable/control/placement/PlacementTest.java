@@ -3,6 +3,7 @@ package io.minitable.control.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.placement.Server.Liveness;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -117,6 +118,17 @@ class PlacementTest {
 
         assertThat(cluster.tablets.get(1L).replicas())
                 .doesNotContainAnyElementsOf(cluster.tablets.get(3L).replicas());
+    }
+
+    @Test
+    void aDifferenceInLoadMustLastButANewServerIsFilledAtOnce() {
+        Imbalances imbalances = new Imbalances(Duration.ofNanos(100));
+        cluster.addServers(6).put(List.of(1L, 2L, 3L), 20_000);
+        cluster.put(List.of(4L, 5L, 6L), 0);
+
+        assertThat(imbalances.lasting(cluster.layout(), 0)).isEmpty();
+        assertThat(imbalances.lasting(cluster.addServers(1).layout(), 50)).containsExactly(7L);
+        assertThat(imbalances.lasting(cluster.layout(), 100)).hasSize(7);
     }
 
     @Test
