@@ -40,9 +40,10 @@ Placing a new table cost servers × tablets: 8 s of a worker for 20,000 tablets 
 request every 3 s, and each repetition at first queued another placement; they now share one. With [teams](copysets.md#teams),
 a replica is chosen among seven servers instead of all.
 
-Rebuilding one server's 60 empty replicas took 13 s at 2,000 tablets, 18 s at 6,000 and 42 s at 20,000. A round starts 4 copies
-to a server, so that is 15 rounds, and rounds were spaced by the number of tablets: 0.7, 1.1 and 2.5 s. A round that starts a
-repair is now followed by the next after 0.5 s.
+Rebuilding one server's 60 empty replicas took 13 s at 2,000 tablets and 42 s at 20,000. A round starts 4 copies
+to a server, so that is 15 rounds, and rounds were spaced by the number of tablets: 0.7 and 2.5 s. A round that starts a
+repair is now followed by the next after 0.5 s, and the times are 19 s and 27 s. The small cluster got
+slower, and we did not find out why: the tick and placement had changed too, and many rounds start only 2 copies.
 
 ## Bugs in what looked safe
 

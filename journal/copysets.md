@@ -71,6 +71,18 @@ instead of 80. A shard now waits up to 5 ms for the others, which the watermark 
 - Splitting by load alone never ends under rising keys, since the last tablet is hot again at once. At 10,000 rows a
   second that would be a 30 MB tablet every 10 s. So past four tablets a server, a hot tablet must also be large.
 
+## Moves that a bulk load set off
+
+On 88 real servers, a table that had been placed evenly saw over 100 moves for balance during and after its load. On the slice,
+about 140 splits and moves came on top of the load's compactions, and writes stalled for up to 30 s at a time for five minutes.
+Smoothing the load over a minute had been thought enough. But weights are relative to the mean, so a difference counts in full
+until it has decayed to next to nothing, and the halves of a split started again from zero beside siblings that were still hot.
+
+Now a young tablet's load is its mean since birth, and a server must stay on one side of the mean for three minutes before
+replicas move for it, unless its count of replicas is plainly wrong. Loading 5 million rows on 6 servers, with the limits for
+splits scaled down, made 17 splits and 25 moves before, and 20 splits and no move after (one run each). The price is that a real
+hot spot waits three minutes for a move. Leaders still shift at once.
+
 ## On real processes
 
 Ten tablet servers were doubled to twenty on one 32-core machine, under 2,000 mutations a second and 12 analysts, with
