@@ -48,7 +48,7 @@ public final class DuckDbShard implements ShardStore {
         this.writer = new ShardWriter(workshop);
         ShardFile.Header header = writer.commit(session -> file.open(session, schema));
         this.format = RowFormat.of(header.schema(), header.identitySeed());
-        this.changes = new SignedRows(workshop.generations(), writer, format);
+        this.changes = new SignedRows(workshop.generations(), writer, bands.values(), format);
         writer.commit(file::bands).forEach(stored -> bands.put(stored.id(), new Band(stored, file, changes, writer)));
         setSchema(schema);
     }

@@ -3,13 +3,21 @@ package io.minitable.sample.store;
 import io.minitable.engine.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A table of signed rows that arrived together. It is dropped when its shard and every reader have let go of it. */
+/**
+ * A table of signed rows that arrived together. It is dropped when its shard and every reader have let go of it.
+ *
+ * <p>The rows of the small bands are also in a second table, the <em>extract</em>, so that a read of a small sample need
+ * not skip those of the largest, and yet every read needs only one table.
+ */
 final class Generation {
     private final TableName table;
+    private final TableName extract;
+    private final Set<Band> extracted;
     private final long openedAt;
     private final AtomicInteger holders = new AtomicInteger(1);
     private final AtomicLong bytes = new AtomicLong();
@@ -22,13 +30,29 @@ final class Generation {
     }
 
     /** Makes a generation, held by its shard, whose first changes reach up to {@code openedAt}. */
-    Generation(TableName table, long openedAt) {
+    Generation(TableName table, Set<Band> extracted, long openedAt) {
         this.table = table;
+        this.extract = new TableName(table.database(), table.name() + "_extract");
+        this.extracted = extracted;
         this.openedAt = openedAt;
     }
 
     TableName table() {
         return table;
+    }
+
+    List<TableName> tables() {
+        return extracted.isEmpty() ? List.of(table) : List.of(table, extract);
+    }
+
+    /** Whether the band's rows belong in this one of its tables. */
+    boolean stores(Band band, TableName in) {
+        return in.equals(table) || extracted.contains(band);
+    }
+
+    /** The smaller of the tables that have all the rows of these bands. */
+    TableName tableFor(List<Band> bands) {
+        return extracted.containsAll(bands) ? extract : table;
     }
 
     long openedAt() {
@@ -41,7 +65,7 @@ final class Generation {
 
     void added(Band band, long firstCommitted, long lastDue, long addedBytes) {
         contents.merge(band, new Times(firstCommitted, lastDue), Times::including);
-        bytes.addAndGet(addedBytes);
+        bytes.addAndGet(extracted.contains(band) ? 2 * addedBytes : addedBytes);
     }
 
     /** False if it surely has no change to the band that committed, or is due, after {@code from} and up to {@code to}. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -53,7 +54,7 @@ final class Generations {
                 || generation.bytes() > Math.min(MAX_BYTES, budgetBytes / 4);
     }
 
-    Generation create(RowFormat format, long timestamp) {
+    Generation create(RowFormat format, Set<Band> extracted, long timestamp) {
         String name = "changes_" + names.incrementAndGet();
         boolean onDisk = bytes(false) > budgetBytes;
         if (onDisk) {
@@ -61,8 +62,8 @@ final class Generations {
             workshop.checkpoint(OVERFLOW);
         }
         TableName table = onDisk ? new TableName(OVERFLOW, name) : TableName.inMemory(name);
-        workshop.commit(session -> session.execute("CREATE TABLE " + table + " (" + format.signedColumns() + ")"));
-        var generation = new Generation(table, timestamp);
+        var generation = new Generation(table, extracted, timestamp);
+        forEachTable(generation, each -> "CREATE TABLE " + each + " (" + format.signedColumns() + ")");
         live.add(generation);
         return generation;
     }
@@ -71,13 +72,20 @@ final class Generations {
     synchronized void collect() {
         for (Generation generation : List.copyOf(live)) {
             if (!generation.isHeld()) {
-                workshop.commit(session -> session.execute("DROP TABLE " + generation.table()));
+                forEachTable(generation, each -> "DROP TABLE " + each);
                 live.remove(generation);
                 if (isOnDisk(generation) && bytes(true) == 0) {
                     workshop.checkpoint(OVERFLOW);
                 }
             }
         }
+    }
+
+    private void forEachTable(Generation generation, Function<TableName, String> statement) {
+        workshop.commit(session -> generation.tables().stream()
+                .map(statement)
+                .map(session::execute)
+                .toList());
     }
 
     private long bytes(boolean onDisk) {

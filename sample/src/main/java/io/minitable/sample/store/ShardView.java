@@ -117,7 +117,7 @@ public final class ShardView implements AutoCloseable {
         String ofBands = bands.stream().map(band -> Long.toString(band.id())).collect(joining(", ", "_band IN (", ")"));
         List<String> selects = generations.stream()
                 .filter(generation -> generation.mayHold(bands, from, to))
-                .map(generation -> "SELECT " + columns + " FROM " + generation.table()
+                .map(generation -> "SELECT " + columns + " FROM " + generation.tableFor(bands)
                         + where(bands, ofBands, "_ts <= " + to, more))
                 .toList();
         return selects.isEmpty() ? Optional.empty() : Optional.of(union(selects.stream()));

@@ -1,16 +1,20 @@
 package io.minitable.sample.store;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.Lists;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.engine.RowLayout;
+import io.minitable.engine.TableName;
 import io.minitable.engine.TableWriter;
 import io.minitable.protocol.RowChange;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -27,6 +31,7 @@ final class SignedRows {
 
     private final Generations supply;
     private final ShardWriter writer;
+    private final Collection<Band> allBands;
     private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final List<Generation> generations = new ArrayList<>();
@@ -34,7 +39,9 @@ final class SignedRows {
 
     private record Batch(Band band, List<RowChange> changes, long firstTimestamp, long lastTimestamp, long bytes) {}
 
-    SignedRows(Generations supply, ShardWriter writer, RowFormat format) {
+    /** The collection of bands is the shard's own, and changes. */
+    SignedRows(Generations supply, ShardWriter writer, Collection<Band> bands, RowFormat format) {
+        this.allBands = bands;
         this.supply = supply;
         this.writer = writer;
         this.format = format;
@@ -127,7 +134,7 @@ final class SignedRows {
     private void store(List<Batch> batches) {
         long last = batches.stream().mapToLong(Batch::lastTimestamp).max().orElseThrow();
         if (generations.isEmpty() || supply.isFull(generations.getLast(), last)) {
-            generations.add(supply.create(format, last));
+            generations.add(supply.create(format, smallBands(), last));
         }
         Generation newest = generations.getLast();
         // Encoding bounds a catch-up, so a long queue is shared among the cores. No reader starts until all are done.
@@ -139,12 +146,33 @@ final class SignedRows {
         }
     }
 
+    /** The bands of the samples that are at most half as large as the largest. */
+    private Set<Band> smallBands() {
+        List<Band> bands = List.copyOf(allBands);
+        long half = bands.stream()
+                .mapToLong(band -> band.hashes().last() >>> 1)
+                .max()
+                .orElse(0);
+        return bands.stream()
+                .filter(band -> Long.compareUnsigned(band.hashes().last(), half) <= 0)
+                .collect(toUnmodifiableSet());
+    }
+
     private void append(Generation generation, List<Batch> batches) {
-        writer.run(session -> session.append(generation.table(), table -> {
-            for (Batch batch : batches) {
-                batch.changes().forEach(change -> write(table, batch.band(), change));
+        writer.run(session -> {
+            for (TableName name : generation.tables()) {
+                List<Batch> stored = batches.stream()
+                        .filter(batch -> generation.stores(batch.band(), name))
+                        .toList();
+                if (!stored.isEmpty()) {
+                    session.append(name, table -> stored.forEach(batch -> write(table, batch)));
+                }
             }
-        }));
+        });
+    }
+
+    private void write(TableWriter table, Batch batch) {
+        batch.changes().forEach(change -> write(table, batch.band(), change));
     }
 
     private void write(TableWriter table, Band band, RowChange change) {
@@ -168,11 +196,12 @@ final class SignedRows {
     synchronized void forget(Band band, KeyRange keys) {
         for (Generation generation : generations) {
             if (generation.mayHold(band, Long.MIN_VALUE, Long.MAX_VALUE)) {
-                String rows = generation.table() + " WHERE _band = " + band.id() + " AND "
-                        + format.keys().within(keys, KeyRange.ALL);
+                String where =
+                        " WHERE _band = " + band.id() + " AND " + format.keys().within(keys, KeyRange.ALL);
                 long unfolded = writer.commit(session -> {
-                    long sum = ShardFile.sum(session, "_sign", rows + " AND _due > " + band.cut());
-                    session.execute("DELETE FROM " + rows);
+                    long sum =
+                            ShardFile.sum(session, "_sign", generation.table() + where + " AND _due > " + band.cut());
+                    generation.tables().forEach(table -> session.execute("DELETE FROM " + table + where));
                     return sum;
                 });
                 band.countRows(-unfolded);
@@ -193,7 +222,9 @@ final class SignedRows {
 
     synchronized void widen(RowFormat wider) {
         for (Generation generation : generations) {
-            List<String> statements = wider.layout().widen(generation.table(), format.layout());
+            List<String> statements = generation.tables().stream()
+                    .flatMap(table -> wider.layout().widen(table, format.layout()).stream())
+                    .toList();
             writer.run(session -> statements.forEach(session::execute));
         }
         format = wider;
