@@ -5,6 +5,7 @@ import io.minitable.lab.history.Event;
 import io.minitable.lab.history.Panel;
 import io.minitable.lab.history.Recorder;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,9 @@ final class Analysts implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Analysts.class);
     private static final Executor THREADS = Thread::startVirtualThread;
     private static final int PROBED_ROWS = 500;
+
+    /** What an answer states after a break in the cluster's clock. It is stale, and so a miss. */
+    private static final Duration UNKNOWN_AGE = Duration.ofDays(36_500);
 
     private final Plan plan;
     private final Recorder recorder;
@@ -65,7 +69,11 @@ final class Analysts implements AutoCloseable {
             Event.Estimate answer = pools.get(sample).use(reader -> reader.estimate(panel, rate));
             Event.Stamp stamp = answer.stamp();
             recorder.record(answer);
-            measurements.record(Measurements.ANSWER_AGE + rate, stamp.end(), ages.ageMicros(stamp));
+            if (stamp.ageMillis() < UNKNOWN_AGE.toMillis()) {
+                measurements.record(Measurements.ANSWER_AGE + rate, stamp.end(), ages.ageMicros(stamp));
+            } else {
+                measurements.count("answers of unknown age", 1);
+            }
             measurements.record(Measurements.PANEL + rate, stamp.end(), stamp.end() - dueMicros);
             measurements.count(Measurements.MISSED_ANSWERS, stamp.stale() ? 1 : 0);
         } catch (SQLException failed) {
