@@ -1,5 +1,6 @@
 package io.minitable.core;
 
+import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,13 @@ public class MinitableException extends RuntimeException {
             when failure.getCause() != null -> from(failure.getCause());
             default -> new MinitableException(SqlState.INTERNAL_ERROR, failure.toString(), null, failure);
         };
+    }
+
+    /** A failure to use a file, which is 53100 if the disk is full. */
+    public static MinitableException ofDisk(String action, IOException failure) {
+        boolean isFull = String.valueOf(failure.getMessage()).contains("No space left");
+        return new MinitableException(
+                isFull ? SqlState.DISK_FULL : SqlState.IO_ERROR, action + ": " + failure.getMessage(), null, failure);
     }
 
     public SqlState state() {

@@ -7,7 +7,6 @@ import com.google.protobuf.CodedOutputStream;
 import io.minitable.client.Write;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.protocol.Mutation;
 import java.io.IOException;
@@ -118,8 +117,6 @@ final class Spool implements AutoCloseable {
     }
 
     private static MinitableException diskFailure(IOException failure) {
-        SqlState state =
-                String.valueOf(failure.getMessage()).contains("No space left") ? SqlState.DISK_FULL : SqlState.IO_ERROR;
-        return new MinitableException(state, "the gateway cannot spool rows: " + failure.getMessage(), null, failure);
+        return MinitableException.ofDisk("the gateway cannot spool the rows to be written", failure);
     }
 }

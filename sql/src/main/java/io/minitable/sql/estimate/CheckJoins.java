@@ -65,8 +65,8 @@ record CheckJoins(Estimator estimator) {
     }
 
     private static Shape shapeOnKey(JoinKind kind, Lineage left, Lineage right) {
-        if ((left.shape() == Shape.COMPLETE && !keepsRight(kind))
-                || (right.shape() == Shape.COMPLETE && !keepsLeft(kind))) {
+        if ((left.shape() == Shape.COMPLETE && !kind.keepsRight())
+                || (right.shape() == Shape.COMPLETE && !kind.keepsLeft())) {
             return Shape.COMPLETE;
         }
         if (left.shape() == Shape.SELECTION || right.shape() == Shape.SELECTION) {
@@ -80,10 +80,10 @@ record CheckJoins(Estimator estimator) {
             return Shape.GROUPS;
         }
         if (isKnown(right, left)) {
-            return left.shape() == Shape.ROWS && keepsRight(kind) ? Shape.PADDED_ROWS : left.shape();
+            return left.shape() == Shape.ROWS && kind.keepsRight() ? Shape.PADDED_ROWS : left.shape();
         }
         if (isKnown(left, right)) {
-            return right.shape() == Shape.ROWS && keepsLeft(kind) ? Shape.PADDED_ROWS : right.shape();
+            return right.shape() == Shape.ROWS && kind.keepsLeft() ? Shape.PADDED_ROWS : right.shape();
         }
         throw Refusal.JOIN.error();
     }
@@ -109,18 +109,10 @@ record CheckJoins(Estimator estimator) {
         boolean byLeft = left.shape().isRows() || !right.shape().isRows();
         Lineage other = byLeft ? right : left;
         RowKey key = byLeft ? left.key() : right.key();
-        if (!key.isSampled() && (byLeft ? keepsRight(kind) : keepsLeft(kind))) {
+        if (!key.isSampled() && (byLeft ? kind.keepsRight() : kind.keepsLeft())) {
             return RowKey.UNKNOWN;
         }
         return other.key().isFixedBy(conditions, other.relation().columns()) ? key : key.repeated();
-    }
-
-    private static boolean keepsLeft(JoinKind kind) {
-        return kind == JoinKind.LEFT || kind == JoinKind.FULL;
-    }
-
-    private static boolean keepsRight(JoinKind kind) {
-        return kind == JoinKind.RIGHT || kind == JoinKind.FULL;
     }
 
     Lineage setOperation(SetOperation operation) {

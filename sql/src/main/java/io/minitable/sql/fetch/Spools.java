@@ -125,10 +125,6 @@ public final class Spools {
     }
 
     private static MinitableException failed(IOException failure) {
-        return new MinitableException(
-                SqlState.IO_ERROR,
-                "the gateway could not spool rows to its disk: " + failure.getMessage(),
-                null,
-                failure);
+        return MinitableException.ofDisk("the gateway cannot spool the rows that it has fetched", failure);
     }
 }

@@ -3,7 +3,6 @@ package io.minitable.sql.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -86,8 +85,8 @@ public final class PushFiltersDown {
         List<Scalar> right = new ArrayList<>();
         List<Scalar> on = new ArrayList<>();
         List<Scalar> above = new ArrayList<>();
-        boolean keepsLeft = join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL;
-        boolean keepsRight = join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL;
+        boolean keepsLeft = join.kind().keepsLeft();
+        boolean keepsRight = join.kind().keepsRight();
         for (Scalar condition : Scalars.conjuncts(join.condition())) {
             if (!keepsLeft && avoids(condition, join.right())) {
                 left.add(condition);

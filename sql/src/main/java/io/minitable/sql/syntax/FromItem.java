@@ -19,7 +19,17 @@ public sealed interface FromItem {
         INNER,
         LEFT,
         RIGHT,
-        FULL
+        FULL;
+
+        /** Whether left rows without a partner are in the result. */
+        public boolean keepsLeft() {
+            return this == LEFT || this == FULL;
+        }
+
+        /** Whether right rows without a partner are in the result. */
+        public boolean keepsRight() {
+            return this == RIGHT || this == FULL;
+        }
     }
 
     /** A cross join is an inner join with no condition. */
