@@ -41,6 +41,8 @@ class OneLostDiskTest {
             stages.add(runMove(moving, wanted, instant));
             List<TestNode> survivors = new ArrayList<>(moving.nodes);
             survivors.remove(victim).crash();
+            moving.world.runFor(Duration.ofSeconds(5));
+            assertThat(moving.leader(GROUP)).as("a leader before any new wish").isPresent();
             moving.move(GROUP, survivors);
             assertThat(moving.write(GROUP, 1)).isGreaterThan(index);
         }

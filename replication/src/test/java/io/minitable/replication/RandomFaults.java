@@ -91,7 +91,7 @@ final class RandomFaults {
             }
         }
         wanted.replaceAll((_, _) -> TestGroups.refs(pick(3)));
-        settle();
+        settle(true);
         groups.nodes.add(lost);
         paused.remove(lost);
         lost.wipe();
@@ -110,10 +110,10 @@ final class RandomFaults {
             world.runFor(Duration.ofMillis(random.nextBoolean() ? random.nextInt(10) : random.nextInt(1500)));
         }
         wanted.replaceAll((_, voters) -> voters.size() == 3 ? voters : TestGroups.refs(pick(3)));
-        settle();
+        settle(false);
     }
 
-    private void settle() {
+    private void settle(boolean machineLost) {
         heal();
         groups.await(
                 "all moves",
@@ -128,7 +128,9 @@ final class RandomFaults {
                             .filter(node -> wanted.get(groupId).contains(node.self))
                             .toList());
             assertThat(groups.write(groupId, 1)).isGreaterThan(acknowledged.getOrDefault(groupId, 0L));
-            evictBlankReplicas(groupId);
+            if (machineLost) {
+                evictBlankReplicas(groupId);
+            }
             groups.awaitSettled(groupId);
         }
     }

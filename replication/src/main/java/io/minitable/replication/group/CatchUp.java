@@ -65,7 +65,7 @@ final class CatchUp<R> {
         this.surroundings = host.surroundings;
         this.ticker = surroundings.ticker();
         this.nonce = surroundings.environment().random().nextLong();
-        this.lives = new Lives(log, surroundings, nonce);
+        this.lives = new Lives(log, surroundings, nonce, replica.isFirstLife());
         this.ledTick = ticker.now();
         // A blank replica is often a split's child that is about to be made here.
         this.nextInquiryTick = log.isBlank() ? ticker.now() + 2 : 0;

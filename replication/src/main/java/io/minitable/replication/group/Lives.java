@@ -22,6 +22,9 @@ import java.util.Set;
 final class Lives {
     private static final int MAX_WITNESSED = 8;
 
+    /** A first life joins with no witness, so no other may take its number, even on a disk that knows of none. */
+    private static final long FIRST_LIFE = 1;
+
     private final GroupLog log;
     private final Surroundings surroundings;
     private final long nonce;
@@ -30,14 +33,14 @@ final class Lives {
 
     private long life;
 
-    Lives(GroupLog log, Surroundings surroundings, long nonce) {
+    Lives(GroupLog log, Surroundings surroundings, long nonce, boolean firstLife) {
         this.log = log;
         this.surroundings = surroundings;
         this.nonce = nonce;
         if (!log.isBlank() && surroundings.sharedLog().holdsAllOf(log.lives().getOpenRun())) {
             close();
         }
-        this.life = log.lives().getOpenLife() + 1;
+        this.life = firstLife ? FIRST_LIFE : Math.max(FIRST_LIFE, log.lives().getOpenLife()) + 1;
     }
 
     /** Stores the life that an inquiry announces, unless it is not above the last: the inquiry may be a late one. */
