@@ -33,6 +33,8 @@ path changed in between too, so the Java client's load is given as a control.
   A lone row is now printed as literals. Adding `sqrt` to the gateway's interpreter would have mended only the benchmark.
 - **Exact aggregates.** A third of a tablet's time went to the driver's appender, which runs and commits an `INSERT` for each
   2,048 rows. A chunk is now one transaction, which helped the driver alone (below) more than it shows here.
+- **`import` of Parquet** spent a quarter of its time fetching a Java string for each value. DuckDB now joins a row into one. In three
+  alternating runs, 200,000 rows took 4.2, 3.5 and 3.7 s against 5.0, 4.9 and 4.5.
 - **The command line** built all its commands by reflection before it ran one.
 
 ## What was left, and why

@@ -133,6 +133,18 @@ class ImportTest {
         assertLoads(Files.move(folder.resolve("f.parquet"), folder.resolve("it's [1]*.parquet")), "");
     }
 
+    @Test
+    void aZeroByteInParquetTextShiftsNoColumn() throws IOException, SQLException {
+        try (Engine engine = Engine.open(folder, 64 << 20, 1);
+                EngineSession session = engine.session()) {
+            session.execute("COPY (SELECT 'a' || chr(0) || '=b' AS url, NULL AS page_title) TO "
+                    + Sql.text(engine.directory().resolve("made.parquet").toString()));
+        }
+
+        aBadFileNamesItsLineAndCauseAndWritesNothing(
+                "f.parquet", Files.readAllBytes(folder.resolve("made.parquet")), "row 1: a value has a zero byte");
+    }
+
     static Stream<Arguments> badFiles() {
         String manyRows =
                 IntStream.range(0, 20_000).mapToObj(i -> "row" + i + ",t,1,\n").collect(Collectors.joining());

@@ -2,6 +2,7 @@ package io.minitable.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class ParquetRows implements RowSource {
     private static final long MEMORY_BYTES = 2L << 30;
 
+    /** The driver pays for each string that it fetches, so a row comes as one, with zero bytes between its fields. */
+    private static final Splitter FIELDS = Splitter.on('\0');
+
+    /** Starts each field that is not NULL. */
+    private static final String PRESENT = "=";
+
     private final Path scratch;
     private final Engine engine;
     private final EngineSession session;
@@ -39,8 +46,9 @@ final class ParquetRows implements RowSource {
         try {
             String rows = "read_parquet(" + Sql.text(link.toString()) + ")";
             List<@Nullable Object[]> columns = session.queryAll("DESCRIBE FROM " + rows);
-            var texts = new StringJoiner(", ");
-            columns.forEach(column -> texts.add(asText(Sql.identifier(text(column[0])), text(column[1]))));
+            var texts = new StringJoiner(", chr(0), ", "concat(", ")");
+            columns.forEach(column ->
+                    texts.add("'" + PRESENT + "' || " + asText(Sql.identifier(text(column[0])), text(column[1]))));
             positions = target.positionsOf(
                     columns.stream().map(column -> text(column[0])).toList(), options, "its schema");
             rowCount = (Long) requireNonNull(
@@ -84,9 +92,16 @@ final class ParquetRows implements RowSource {
             return null;
         }
         row++;
+        List<String> fields = FIELDS.splitToList(text(values[0]));
+        if (fields.size() != positions.size()) {
+            throw RowSource.badFile(place(), "a value has a zero byte", "Text cannot hold one. Remove it.");
+        }
         Map<Integer, Optional<String>> byPosition = new HashMap<>();
-        for (int i = 0; i < values.length; i++) {
-            byPosition.put(positions.get(i), Optional.ofNullable((String) values[i]));
+        for (int i = 0; i < fields.size(); i++) {
+            String field = fields.get(i);
+            byPosition.put(
+                    positions.get(i),
+                    field.isEmpty() ? Optional.empty() : Optional.of(field.substring(PRESENT.length())));
         }
         return byPosition;
     }
