@@ -355,6 +355,8 @@
           <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- Tests start nodes with their own class path, so it has to be a plain one. -->
           <useManifestOnlyJar>false</useManifestOnlyJar>
+          <!-- The longest tests, in acceptance.control, then start first, and not beside the shared cluster. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <minitable.root>${maven.multiModuleProjectDirectory}</minitable.root>
             <slf4j.internal.verbosity>ERROR</slf4j.internal.verbosity>

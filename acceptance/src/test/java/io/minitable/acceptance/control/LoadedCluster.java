@@ -107,7 +107,9 @@ final class LoadedCluster implements AutoCloseable {
         workload.verify();
         Verdict verdict = Checker.check(history);
         assertThat(verdict.passed()).as(verdict.toString()).isTrue();
-        assertThat(run.measurements().counted(Measurements.FAILED_WRITES)).isZero();
+        assertThat(run.measurements().counted(Measurements.FAILED_WRITES))
+                .as(run.measurements().counts().toString())
+                .isZero();
     }
 
     @Override
