@@ -21,4 +21,26 @@ The store also now picks the query to stop before it tries its work, so that it 
 - That a `COMMIT` had taken effect and then failed, so that a retry stored a batch twice. That case is handled, but it was never seen.
 
 Afterwards 70 runs of 70 passed. At one wrong count in fifty, that is only fair evidence for the first cure, and DuckDB's source was not
-read for it. The design that removes the whole kind is to keep queries from the memory that the writer needs, as with a second engine.
+read for it. 
+## Removing the kind
+
+The first cure left holes. A torn generation was closed to appends, but a snapshot still deleted from it and `ADD COLUMN` still altered it,
+and a retried delete could subtract its rows from the count twice. Each patch was a guess about what DuckDB leaves behind, so we stopped guessing.
+Work before a commit touches only the transaction's own storage, and is retried. A commit is tried once, and any write that fails ends all
+use of the shard. The torn flag, the counting of stray rows and the analysis of a commit's outcome are deleted.
+
+That alone would let one greedy query rebuild a replica, so commits need memory of their own.
+
+| option | verdict |
+| --- | --- |
+| A second engine for the writer | Two engines cannot share a table. Not built. |
+| `operator_memory_limit` on queries | It says when groupings and sorts spill. We did not expect it to bound `string_agg` or `list`, and did not try it alone. |
+| Keep the newest generation's changes in the heap, and replay them | About 150 MB a shard on the slice (calculated), and no help for a base. Not built. |
+| Double the limit for every commit | Built, in commit 7cc2db5. Changing the limit took 5% of a core under load, against 0.2 ms in an idle engine, apparently in giving free pages back. |
+| Double it for checkpoints, and for commits once the open reads are old enough to have filled it at 4 GB a second | Chosen. |
+
+Twice the limit, and not a little more, because a refused allocation counts as used while DuckDB tries to make room: the test saw
+"145 MiB/96 MiB used". For the same reason even a `SET` can fail, which failed 13 runs of 200 until it was moved inside the query's retry.
+Then 300 runs of 300 passed with the limit always doubled, and 200 of 200 with the chosen rule, five at a time on a busy machine.
+
+A young query that asks for gigabytes at once, in the millisecond of a commit, can still fail it. That costs a rebuild of one replica, and no answer.

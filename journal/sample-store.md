@@ -66,3 +66,26 @@ On 2 million rows with 3% churn a minute, a fold with its checkpoint took 0.15 t
 30 such folds took 17 ms at p50 and 28 ms at p99, against 16 ms at p50 between them, so a fold blocks no read. It can only
 take cores, and it now gets half of them at most. Deleted rows stay in the file until their row groups can be merged: the
 same run went from 69 bytes a row to a steady 98.
+
+## A second table for the small bands
+
+One table for all bands made the small samples pay for the largest. A minute's changes of the smallest band took 2.7 ms to total in the shared
+table and 1.0 ms in a table of their own (300,000 signed rows, a loaded machine), and two panels in three are on a small sample. A table for
+each band had lost to the cost of unions, so the small bands' rows are stored twice instead: a tenth more changes, and one table for any read.
+
+## Folding in order of key
+
+A table that is loaded while it has samples reaches the base through folds, in the order of arrival, so a read of some keys skipped no row
+group. With each fold sorted, listing 800 keys of 2 million fell from about 135 ms of CPU to 55. A steady fold is smaller than a row group,
+so the gain fades as the rows churn.
+
+## Snapshots share their commits
+
+Making three samples of an empty table with 400 tablets took 134 s: 1,200 chunks, each with its own transaction and fsync. Every tablet
+server sends at once, so the chunks that wait now go into one transaction. Those that overlap an earlier one wait for the next.
+
+## Catching up
+
+Storing a change took 8 µs on one thread for each shard, so a queue of over 2 MB is now split among the cores. With the whole cluster held to
+ten cores of a busy machine, 600,000 changes still took 4.6 and 6.5 s, as eight or nine of those cores were in use, half of them by tablet
+servers reading their logs. About three fifths of storing is inside DuckDB, so a faster encoder would gain little.

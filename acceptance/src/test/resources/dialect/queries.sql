@@ -73,6 +73,7 @@ select regexp_replace(title, '\s*\d+$', ''), avg(length(url)) from docs group by
 select count(*) from docs where url like 'com.site1%'
 select count(*) from docs where url like 'jp.例え.%' and title ilike '%über%'
 select count(*) from docs where url >= 'org.' and url < 'org/' and url ~ '[0-9]{4}$'
+select count(*) filter (where url ~ 'com.*html'), count(*) filter (where url ~ 'orgx?[.].*'), count(*) filter (where url ~ 'com|org'), count(*) filter (where url !~ '(xyz)*com{1,2}.'), count(*) filter (where url ~* 'COM.'), count(title ~ 'the.') from docs
 select count(*) from docs where lang in ('en', 'de') and status not in (404, 500) and not (score < 0)
 select count(*) from docs where lang is null or lang <> 'en' or bytes between 1000 and 2000
 select count(*) from docs where status <> 200 and 1000 / (status - 200) > 4

@@ -45,7 +45,8 @@ record Panel(String name, PartialQuery query, String peerSql) {
                     "regular expression on the URL",
                     grouped("")
                             .addAggregates(COUNT)
-                            .setFilter("regexp_matches(c0, '/news/.*[.]pdf$')")
+                            .setFilter("contains(c0, '/news/') AND contains(c0, 'pdf')"
+                                    + " AND regexp_matches(c0, '(?s)/news/.*[.]pdf$')")
                             .build(),
                     "SELECT count() FROM %1$s WHERE match(url, '/news/.*[.]pdf$')"),
             new Panel(

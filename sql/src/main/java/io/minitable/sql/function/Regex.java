@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.SqlState;
 import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -23,6 +25,9 @@ import java.util.stream.IntStream;
  */
 final class Regex {
     private static final int MAX_PATTERN_CHARACTERS = 32_768;
+    private static final int MIN_WORD_CHARACTERS = 3;
+    private static final int MAX_QUICK_TESTS = 3;
+    private static final Pattern COLUMN = Pattern.compile("[\\w.\"]+");
     private static final String WORD = "\\pL\\p{Nd}_";
     private static final String SPACE =
             "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200a}\\x{2028}\\x{2029}\\x{205f}\\x{3000}";
@@ -163,10 +168,23 @@ final class Regex {
                 + String.join("", parts));
     }
 
+    /** Searching a column for the words that every match has costs less than matching, and rules most rows out. */
+    private String afterQuickTests(Invocation call, String test) {
+        if (ignoreCase || source.startsWith("^") || !(call.argument(0) instanceof Variable)) {
+            return test;
+        }
+        String quick = RegexShape.parse(tokens).map(RegexShape::requiredWords).orElse(List.of()).stream()
+                .filter(word -> word.length() >= MIN_WORD_CHARACTERS && word.length() < source.length())
+                .limit(MAX_QUICK_TESTS)
+                .map(word -> "contains({0}, " + Template.text(word) + ") AND ")
+                .collect(Collectors.joining());
+        return quick.isEmpty() || !COLUMN.matcher(call.sql().getFirst()).matches() ? test : "(" + quick + test + ")";
+    }
+
     /** RE2's word boundary knows only ASCII, so for the test every other letter of the text becomes an underscore. */
     String matches(Invocation call) {
         if (tokens.stream().noneMatch(Regex::isBoundary)) {
-            return call.fill("regexp_matches({0}, " + literal(tokens) + ")");
+            return call.fill(afterQuickTests(call, "regexp_matches({0}, " + literal(tokens) + ")"));
         }
         if (!source.matches("(?s)[\\x01-\\x7f&&[^_]]*")
                 || source.matches("(?s).*(\\[:|\\\\[ux]|\\\\m[^\\w(]|[^\\w)]\\\\M|\\\\m$).*")) {

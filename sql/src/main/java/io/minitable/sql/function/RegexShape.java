@@ -1,10 +1,12 @@
 package io.minitable.sql.function;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The structure of a translated regular expression: alternatives, each a sequence of quantified pieces. */
@@ -58,6 +60,19 @@ record RegexShape(List<List<Piece>> alternatives) {
 
     Stream<Piece> pieces() {
         return alternatives.stream().flatMap(List::stream);
+    }
+
+    /** Some runs of plain characters that every match contains, if case matters. */
+    List<String> requiredWords() {
+        if (alternatives.size() > 1) {
+            return List.of();
+        }
+        String spaced = pieces().map(piece ->
+                        piece.least() == 1 && piece.most() == 1 && piece.token().matches("[\\w/=-]")
+                                ? piece.token()
+                                : " ")
+                .collect(Collectors.joining());
+        return Splitter.on(' ').omitEmptyStrings().splitToList(spaced);
     }
 
     private boolean canBeEmpty() {
