@@ -85,6 +85,11 @@ public final class Table {
         return write(Write.delete(key));
     }
 
+    /** Deletes the row, and counts as applied even if there was none. */
+    public CompletableFuture<WriteResult> erase(Key key) {
+        return write(Write.erase(key));
+    }
+
     public CompletableFuture<WriteResult> write(Write write) {
         return writeAll(List.of(write)).getFirst();
     }

@@ -13,10 +13,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import org.awaitility.core.ConditionFactory;
 
 /** Harms the cluster in one way at a time, and waits for it to recover without an operator. */
 record Faults(TestCluster cluster, Evidence evidence, Random random, Path copies) {
+    private static final Pattern PROMOTION = Pattern.compile("goes to voters \\[([\\w-]+, ){3}");
+
     enum Kind {
         CRASH,
         PAUSE,
@@ -25,7 +28,9 @@ record Faults(TestCluster cluster, Evidence evidence, Random random, Path copies
         NO_SAMPLE_SERVERS,
         NO_CONTROLLERS,
         TWO_TABLET_SERVERS_PAUSED,
-        EVERYTHING_CRASHES
+        EVERYTHING_CRASHES,
+        EVERYTHING_CRASHES_AND_DISKS_EMPTY,
+        EMPTY_DISK_DURING_A_MOVE
     }
 
     void inflict(Kind kind) throws IOException, InterruptedException {
@@ -41,10 +46,14 @@ record Faults(TestCluster cluster, Evidence evidence, Random random, Path copies
                 linger();
             }
             case OLD_DISK -> rollBack(victims);
-            case EMPTY_DISK -> {
-                for (LocalNode node : victims) {
-                    cluster.wipe(node);
-                }
+            case EMPTY_DISK -> wipe(victims);
+            case EMPTY_DISK_DURING_A_MOVE -> {
+                awaitPromotion();
+                wipe(victims);
+            }
+            case EVERYTHING_CRASHES_AND_DISKS_EMPTY -> {
+                cluster.local().kill();
+                wipe(victims);
             }
             case NO_SAMPLE_SERVERS -> {
                 victims.forEach(cluster::kill);
@@ -59,12 +68,16 @@ record Faults(TestCluster cluster, Evidence evidence, Random random, Path copies
 
     private List<LocalNode> victims(Kind kind) {
         return switch (kind) {
-            case CRASH, PAUSE, OLD_DISK, EMPTY_DISK ->
+            case CRASH, PAUSE, OLD_DISK, EMPTY_DISK, EVERYTHING_CRASHES_AND_DISKS_EMPTY ->
                 Arrays.stream(RoleName.values())
                         .filter(role -> role == RoleName.TABLET || random.nextInt(3) > 0)
                         .map(cluster::nodes)
                         .map(nodes -> nodes.get(random.nextInt(nodes.size())))
                         .toList();
+            case EMPTY_DISK_DURING_A_MOVE -> {
+                List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
+                yield List.of(servers.get(random.nextInt(servers.size())));
+            }
             case NO_SAMPLE_SERVERS -> cluster.nodes(RoleName.SAMPLE);
             case NO_CONTROLLERS -> cluster.nodes(RoleName.CONTROLLER);
             case TWO_TABLET_SERVERS_PAUSED -> {
@@ -73,6 +86,29 @@ record Faults(TestCluster cluster, Evidence evidence, Random random, Path copies
             }
             case EVERYTHING_CRASHES -> cluster.local().nodes();
         };
+    }
+
+    private void wipe(List<LocalNode> victims) throws IOException {
+        for (LocalNode node : victims) {
+            cluster.wipe(node);
+        }
+    }
+
+    /** Waits until a leader logs that one more tablet goes to four voters, which is every tablet server. */
+    private void awaitPromotion() throws IOException {
+        long earlier = promotions();
+        patiently("a promotion").pollInterval(Duration.ofMillis(5)).until(() -> promotions() > earlier);
+    }
+
+    private long promotions() throws IOException {
+        long count = 0;
+        for (LocalNode node : cluster.nodes(RoleName.TABLET)) {
+            count += PROMOTION
+                    .matcher(Files.readString(node.logFile()))
+                    .results()
+                    .count();
+        }
+        return count;
     }
 
     private void pause(List<LocalNode> victims) throws InterruptedException {

@@ -9,6 +9,7 @@ import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -16,27 +17,48 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gives the Java client a burst of writes and reads at once, on the keys that the SQL writers use. */
 record JavaWriter(Table ledger, Evidence evidence, Random random) implements Crowd.Member {
-    private static final List<Kind> KINDS = List.of(Kind.PUT, Kind.INSERT, Kind.RETAG, Kind.DELETE);
+    private static final List<Kind> KINDS = List.of(Kind.PUT, Kind.INSERT, Kind.RETAG, Kind.DELETE, Kind.ERASE);
     private static final int BURST = 8;
+
+    /** Further writes to keys of the same burst, which must not overtake the first. */
+    private static final int REPEATS = 4;
 
     @Override
     public boolean step() {
-        List<CompletableFuture<Boolean>> calls = new ArrayList<>();
-        for (int i = 0; i < BURST; i++) {
+        List<String> keys = new ArrayList<>();
+        List<CompletableFuture<Write>> calls = new ArrayList<>();
+        for (int i = 0; i < BURST + REPEATS; i++) {
+            keys.add(i < BURST ? Ledger.anyKey(random) : keys.get(random.nextInt(i)));
             Kind kind = KINDS.get(random.nextInt(KINDS.size()));
-            calls.add(write(Ledger.anyKey(random), new Request(kind, evidence.newTag(), 0)));
+            calls.add(write(keys.getLast(), new Request(kind, evidence.newTag(), 0)));
         }
-        calls.add(read(Ledger.anyKey(random)));
-        return !calls.stream().map(CompletableFuture::join).toList().contains(false);
+        boolean wasRead = read(Ledger.anyKey(random)).join();
+        List<Write> writes = calls.stream().map(CompletableFuture::join).toList();
+        requireOrderOfEachKey(keys, writes);
+        return wasRead
+                && writes.stream()
+                        .allMatch(write -> write.outcome() == Outcome.APPLIED || write.outcome() == Outcome.SKIPPED);
     }
 
-    private CompletableFuture<Boolean> write(String key, Request request) {
+    private void requireOrderOfEachKey(List<String> keys, List<Write> writes) {
+        Map<String, Write> latest = new HashMap<>();
+        for (int i = 0; i < writes.size(); i++) {
+            Write write = writes.get(i);
+            Write earlier = write.outcome() == Outcome.APPLIED ? latest.put(keys.get(i), write) : null;
+            if (earlier != null) {
+                evidence.require(earlier.timestamp() < write.timestamp(), write + " overtook " + earlier);
+                evidence.count("writes behind another to their key");
+            }
+        }
+    }
+
+    private CompletableFuture<Write> write(String key, Request request) {
         long start = Span.now();
         return send(key, request).handle((result, error) -> {
             long timestamp = error == null ? result.commitTimestamp() : 0;
-            evidence.wrote(
-                    key, new Write(request, outcome(result, error), timestamp, Write.NOT_RETURNED, Span.since(start)));
-            return error == null;
+            Write write = new Write(request, outcome(result, error), timestamp, Write.NOT_RETURNED, Span.since(start));
+            evidence.wrote(key, write);
+            return write;
         });
     }
 
@@ -45,6 +67,7 @@ record JavaWriter(Table ledger, Evidence evidence, Random random) implements Cro
             case PUT -> ledger.put(List.of(key, request.tag(), 0));
             case INSERT -> ledger.insert(List.of(key, request.tag(), 0));
             case RETAG -> ledger.update(ledger.key(key), Map.of("tag", request.tag()));
+            case ERASE -> ledger.erase(ledger.key(key));
             default -> ledger.delete(ledger.key(key));
         };
     }

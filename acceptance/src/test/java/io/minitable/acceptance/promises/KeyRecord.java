@@ -1,7 +1,6 @@
 package io.minitable.acceptance.promises;
 
 import io.minitable.acceptance.promises.Ledger.Row;
-import io.minitable.acceptance.promises.Write.Kind;
 import io.minitable.acceptance.promises.Write.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -184,7 +183,7 @@ final class KeyRecord {
 
     /** The row after a write, but for its counter, on which no condition depends. */
     private static Row outlineAfter(Write write) {
-        return write.request().kind() == Kind.DELETE
+        return write.request().kind().removes()
                 ? Row.ABSENT
                 : new Row(write.request().tag(), 0, write.timestamp());
     }

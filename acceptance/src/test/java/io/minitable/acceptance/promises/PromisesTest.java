@@ -33,6 +33,10 @@ class PromisesTest {
     /** Short enough for folds and shard switches to happen among the faults. */
     private static final Map<String, String> SETTINGS = Map.of("sample.retention", "8s", "sample.fold_interval", "2s");
 
+    /** These begin with the second round. After the first of them, a split at the same instant rightly blocks a tablet. */
+    private static final List<Faults.Kind> LATER_FAULTS =
+            List.of(Faults.Kind.EVERYTHING_CRASHES_AND_DISKS_EMPTY, Faults.Kind.EMPTY_DISK_DURING_A_MOVE);
+
     private final Random random = new Random(SEED);
     private final Evidence evidence = new Evidence();
     private final Truncations truncations = new Truncations();
@@ -61,7 +65,14 @@ class PromisesTest {
         }
         assertThat(evidence.findBreaks()).isEmpty();
         assertThat(truncations.findBreaks()).isEmpty();
-        assertThat(List.of("panels", "pinned blocks", "read_at", "watermarks, stale", "row writes, unknown"))
+        assertThat(List.of(
+                        "panels",
+                        "pinned blocks",
+                        "read_at",
+                        "watermarks, stale",
+                        "row writes, unknown",
+                        "reads across tables",
+                        "writes behind another to their key"))
                 .allMatch(what -> evidence.counted(what) > 0);
     }
 
@@ -79,12 +90,17 @@ class PromisesTest {
         }
         crowd.add(new JavaWriter(client.table("ledger"), evidence, fork()), Duration.ofMillis(10));
         crowd.add(new Operator(cluster, evidence, fork()), Duration.ofMillis(700));
+        crowd.add(new TableHopper(cluster, evidence, new Random(SEED)), Duration.ofMillis(30));
         return crowd;
     }
 
     private void harm(Faults faults) throws Exception {
         List<Faults.Kind> kinds = new ArrayList<>(List.of(Faults.Kind.values()));
+        kinds.removeAll(LATER_FAULTS);
         for (int round = 0; round < ROUNDS; round++) {
+            if (round == 1) {
+                kinds.addAll(LATER_FAULTS);
+            }
             faults.copyDisks();
             faults.awaitProgress();
             Collections.shuffle(kinds, random);

@@ -7,6 +7,7 @@ import io.minitable.acceptance.promises.Write.Outcome;
 import io.minitable.acceptance.promises.Write.Request;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Sends every form of write, to one row, to scattered rows and to ranges, and reads the source. */
 final class SqlWriter extends SqlClient {
-    private static final List<Kind> KINDS = List.of(Kind.values());
+    private static final List<Kind> KINDS = List.copyOf(EnumSet.complementOf(EnumSet.of(Kind.ERASE)));
 
     private long latestTimestamp;
 
@@ -78,7 +79,7 @@ final class SqlWriter extends SqlClient {
             case INCREMENT -> update + ", hits = hits + 1" + where;
             case INSERT_OR_INCREMENT -> upsert + "ledger.hits + 1";
             case PUT_IF_UNCHANGED -> update + ", hits = 0" + where + " AND _commit_ts = " + request.expectedTimestamp();
-            case DELETE -> "DELETE FROM ledger" + where;
+            case DELETE, ERASE -> "DELETE FROM ledger" + where;
         };
     }
 

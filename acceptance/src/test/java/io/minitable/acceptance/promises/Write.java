@@ -18,7 +18,13 @@ record Write(Request request, Outcome outcome, long timestamp, long hits, Span s
         INCREMENT,
         INSERT_OR_INCREMENT,
         PUT_IF_UNCHANGED,
-        DELETE
+        DELETE,
+        /** Only the Java client has it. */
+        ERASE;
+
+        boolean removes() {
+            return this == DELETE || this == ERASE;
+        }
     }
 
     enum Outcome {
@@ -34,7 +40,7 @@ record Write(Request request, Outcome outcome, long timestamp, long hits, Span s
     record Request(Kind kind, long tag, long expectedTimestamp) {
         boolean appliesTo(Row before) {
             return switch (kind) {
-                case PUT, INSERT_OR_INCREMENT -> true;
+                case PUT, INSERT_OR_INCREMENT, ERASE -> true;
                 case INSERT -> !before.exists();
                 case RETAG, INCREMENT, DELETE -> before.exists();
                 case PUT_IF_UNCHANGED -> before.timestamp() == expectedTimestamp;
@@ -46,7 +52,7 @@ record Write(Request request, Outcome outcome, long timestamp, long hits, Span s
                 case PUT, INSERT, PUT_IF_UNCHANGED -> new Row(tag, 0, timestamp);
                 case RETAG -> new Row(tag, before.hits(), timestamp);
                 case INCREMENT, INSERT_OR_INCREMENT -> new Row(tag, before.exists() ? before.hits() + 1 : 0, timestamp);
-                case DELETE -> Row.ABSENT;
+                case DELETE, ERASE -> Row.ABSENT;
             };
         }
     }
