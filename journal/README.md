@@ -13,6 +13,7 @@ specification that it was built to. None of them is in this repository.
 - [Timestamps and ages without a trusted date](cluster-clock.md)
 - [Where an answer's age comes from](tick-interval.md)
 - [Comparing source and sample without stopping writes](audit.md)
+- [Watermarks across tables](watermarks-across-tables.md)
 
 **Replication and placement**
 
@@ -22,6 +23,7 @@ specification that it was built to. None of them is in this repository.
 - [Which servers hold a tablet together](copysets.md)
 - [The controllers' work at 1,000 servers](controllers-at-scale.md)
 - [One bad machine and the watermark](bad-machines.md)
+- [Going on after one lost disk, with no operator](one-lost-disk.md)
 
 **Writes and storage**
 
@@ -54,3 +56,5 @@ specification that it was built to. None of them is in this repository.
 - [The first version that ran end to end](baseline.md)
 - [That version against a tuned one](baseline-against-tuned.md)
 - [Runs on many machines](real-machines.md)
+- [The speed of the features beside the main job](other-features.md)
+- [What TLS costs](tls-cost.md)

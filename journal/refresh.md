@@ -3,7 +3,7 @@
 ## The problem
 
 With every panel scanned, the slice did not work: 300 analysts saturated the two sample servers, and answers went past the
-10 s staleness limit. A minute changes 0.3% of the customer's rows, so nearly all of that work repeats the minute before.
+10 s staleness limit. A minute changes 0.3% of the full-size table's rows, so nearly all of that work repeats the minute before.
 The prototype refreshed a count in 3.7 ms against 144 ms, but a moving window only in 75 ms against 140, since it scanned
 the base again for the rows that had left the window (prototype figures).
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /**
- * Compares estimates and their bounds with the source's answers, and prints the rows of the table in docs/analysts.md.
+ * Compares estimates and their bounds with the source's answers, and prints the rows of the table in docs/accuracy.md.
  * Each group of rows is one trial. No formula was fitted to these columns.
  */
 class CoverageThroughSqlTest {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Prints the rows of the table in docs/analysts.md: the median error, the coverage, and the share of open intervals. */
+/** Prints the rows of the table in docs/accuracy.md: the median error, the coverage, and the share of open intervals. */
 class IntervalCoverageTest {
     private static final double[] FRACTIONS = {1e-5, 1e-4, 1e-3, 1e-2};
 
