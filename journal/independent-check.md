@@ -110,7 +110,7 @@ again.
 **One stall is unexplained.** Of two runs under libfaketime, seed 8 passed. In seed 22, before the first fault, new
 replicas stopped fetching snapshots for ten minutes, and two writes reached the 5 minute `statement_timeout`. No answer
 was wrong. The test's own process, which had the library loaded but a true date, hung as well, with a sample server
-paused. That points at the library, and a paused sample server alone did not stall a move. 
+paused. That points at the library, and a paused sample server alone did not stall a move.
 
 A later search for waits on the wall clock found none that work depends on. The servers' Java code has none. For the native ones, a
 preloaded library logged every timed wait whose deadline was a date, in a local cluster that loaded 100,000 rows, ran 25 s of writes
@@ -118,11 +118,13 @@ and queries, and drained a server by six snapshots. There were three kinds: Duck
 10 s, taken to be its periodic statistics and log flush), and the JDK's idle pool threads (30 and 60 s). Idle threads are woken by new
 work. The run had no write stall in RocksDB, and the stall was not reproduced, so libfaketime remains the suspect and no more.
 
-## What still differs from the interface
+## What differed from the interface
 
-- **Watermarks are monotonic for each table.** The interface's sentence can be read as covering all tables.
+- **Watermarks are monotonic for each table.** The interface's sentence can be read as covering all tables. They have since been made
+  [monotonic across tables on one connection](watermarks-across-tables.md).
 - **A read before a `TRUNCATE` cannot be repeated.** A pinned block or `read_at` that reaches back over one gets `72000`.
-- With the controllers down, a gateway says `42P01` for a table that it has not heard of, though it cannot know.
+- With the controllers down, a gateway said `42P01` for a table that it has not heard of, though it cannot know. It has since
+  been changed to `57P03`.
 
 ## What was not checked
 
@@ -135,13 +137,13 @@ work. The run had no write stall in RocksDB, and the stall was not reproduced, s
 - A write of unknown outcome that no read shows may explain any later step that it could have caused, even twice. So on
   such a key one lost row could pass for that write's delete.
 
-## The two-voter window is still met
+## The two-voter window was met again
 
 In the test suite on `468d52b`, seed 1 failed: a node never became healthy again. A balancing move had taken tablet 6 to the voters
 `[tablet-1, tablet-3]` and the learner `tablet-4`, in the same instant in which `tablet-3` was killed and its disk emptied. The group
 never changed again, and the shards that it feeds were never completed. The run ended before its history was judged.
 
-So narrowing the window to one round trip was not enough, and `PromisesTest` can fail on it. The test stands as it is. The cure is to go
+So narrowing the window to one round trip was not enough, and `PromisesTest` could fail on it. The test was left as it was. The cure seemed to be to go
 on without an operator when a new identity answers at the lost voter's address: whatever two voters committed is on the survivor, and
 whatever was committed after a promotion is on the survivor or the learner. That was not built: moves no longer pass through two voters.
 [one-lost-disk.md](one-lost-disk.md) has that, and the cure for a founder that missed the making.

@@ -21,7 +21,7 @@ The store also now picks the query to stop before it tries its work, so that it 
 - That a `COMMIT` had taken effect and then failed, so that a retry stored a batch twice. That case is handled, but it was never seen.
 
 Afterwards 70 runs of 70 passed. At one wrong count in fifty, that is only fair evidence for the first cure, and DuckDB's source was not
-read for it. 
+read for it.
 ## Removing the kind
 
 The first cure left holes. A torn generation was closed to appends, but a snapshot still deleted from it and `ADD COLUMN` still altered it,
