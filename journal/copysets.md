@@ -80,7 +80,8 @@ until it has decayed to next to nothing, and the halves of a split started again
 
 Now a young tablet's load is its mean since birth, and a server must stay on one side of the mean for three minutes before
 replicas move for it, unless its count of replicas is plainly wrong. Loading 5 million rows on 6 servers, with the limits for
-splits scaled down, made 17 splits and 25 moves before, and 20 splits and no move after (one run each). The price is that a real
+splits scaled down, made 17 splits and 25 moves before, and 20 splits and no move after (one run each). The slice then made 20 splits and no move, and its slowest
+write took 0.6 s, though compactions had also been made to sync as they go. The price is that a real
 hot spot waits three minutes for a move. Leaders still shift at once.
 
 ## On real processes
