@@ -44,6 +44,19 @@ final class Backfill {
 
     private record Need(Peer peer, Feed feed, Feed.Source source, KeyRange keys) {}
 
+    /** A chunk with its message, which is made and measured on the reader's thread so that writes need not wait. */
+    private record Encoded(RowChunk chunk, SnapshotChunk whole) {
+        static Encoded of(RowChunk chunk) {
+            SnapshotChunk whole = chunk.message(chunk.keys()).build();
+            var _ = whole.getSerializedSize();
+            return new Encoded(chunk, whole);
+        }
+
+        SnapshotChunk.Builder message(KeyRange part) {
+            return part.equals(chunk.keys()) ? whole.toBuilder() : chunk.message(part);
+        }
+    }
+
     Backfill(ForwardContext context, Supplier<Collection<Peer>> peers, Throttle throttle) {
         this.context = context;
         this.loop = context.environment().loop();
@@ -64,10 +77,10 @@ final class Backfill {
         context.reader()
                 .call(() -> {
                     try (view) {
-                        return RowChunk.read(view, first.keys, first.feed.hashes(), context.messageBytes());
+                        return Encoded.of(RowChunk.read(view, first.keys, first.feed.hashes(), context.messageBytes()));
                     }
                 })
-                .thenCompose(chunk -> share(chunk, first.feed.id()))
+                .thenCompose(encoded -> share(encoded, first.feed.id()))
                 .whenComplete((_, failure) -> loop.execute(() -> {
                     running = false;
                     if (failure != null) {
@@ -94,7 +107,8 @@ final class Backfill {
     }
 
     /** Completes when the next chunk may be read. */
-    private CompletableFuture<Void> share(RowChunk chunk, Feed.Id readFor) {
+    private CompletableFuture<Void> share(Encoded encoded, Feed.Id readFor) {
+        RowChunk chunk = encoded.chunk;
         rowsRead.increment((double) chunk.rowsRead());
         CompletableFuture<Void> paid = throttle.pay(chunk.bytesRead());
         List<CompletableFuture<Void>> sent = new ArrayList<>();
@@ -104,7 +118,7 @@ final class Backfill {
                     && need.feed.id().tableId() == readFor.tableId()
                     && shared.isPresent()
                     && busy.add(need.peer)) {
-                sent.add(send(need, chunk, shared.get()));
+                sent.add(send(need, encoded, shared.get()));
             }
         }
         CompletableFuture<Void> waited = CompletableFuture.allOf(sent.toArray(new CompletableFuture<?>[0]));
@@ -112,13 +126,13 @@ final class Backfill {
         return waited.thenRun(patience::cancel).thenCompose(_ -> paid);
     }
 
-    private CompletableFuture<Void> send(Need need, RowChunk chunk, KeyRange keys) {
+    private CompletableFuture<Void> send(Need need, Encoded encoded, KeyRange keys) {
         Feed feed = need.feed;
-        SnapshotChunk message = chunk.message(keys)
+        SnapshotChunk message = encoded.message(keys)
                 .setShardId(feed.id().shardId())
                 .setBandId(feed.id().bandId())
                 .build();
-        Feed.Advance advance = new Feed.Advance(keys, Feed.NOTHING, chunk.at());
+        Feed.Advance advance = new Feed.Advance(keys, Feed.NOTHING, message.getAt());
         traffic.sent(message.getSerializedSize());
         CompletableFuture<Void> answered = new CompletableFuture<>();
         context.environment()
