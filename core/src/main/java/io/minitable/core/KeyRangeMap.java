@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A value for each key, held by ranges. Neighbouring ranges with equal values are joined. Not thread-safe. */
+/** A value for each key, held by ranges. {@link #put} joins neighbours with equal values. Not thread-safe. */
 public final class KeyRangeMap<V> {
     private final NavigableMap<Key, Part<V>> partsByStart = new TreeMap<>();
 
@@ -41,6 +41,14 @@ public final class KeyRangeMap<V> {
             end = after.range().end();
         }
         add(new KeyRange(start, end), value);
+    }
+
+    /**
+     * Changes the value of a part that has exactly this range and the expected value, and says whether there was one.
+     * Unlike {@link #put} it takes one lookup, and leaves the part apart from any neighbour with an equal value.
+     */
+    public boolean replace(KeyRange range, V expected, V value) {
+        return partsByStart.replace(range.start(), new Part<>(range, expected), new Part<>(range, value));
     }
 
     public void remove(KeyRange range) {

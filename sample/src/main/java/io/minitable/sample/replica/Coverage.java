@@ -44,21 +44,23 @@ final class Coverage {
 
     /** Raises the frontiers that a segment connects to. The caller must store the fresh changes in the same task. */
     Outcome acceptSegment(KeyRange range, long from, long to, List<RowChange> changes) {
+        if (window != null && window.slowest.overlaps(range)) {
+            window = null;
+        }
+        // Each tablet sends a segment for each band at each tick, and nearly all of them follow on from its last.
+        if (from <= to && frontiers.replace(range, from, to)) {
+            return new Outcome(changes, List.of());
+        }
         List<Part<Long>> parts = frontiers.within(range);
         List<Gap> gaps = new ArrayList<>();
         frontiers.gaps(range).forEach(missing -> gaps.add(new Gap(missing, OptionalLong.empty())));
-        boolean followsOn =
-                gaps.isEmpty() && parts.size() == 1 && parts.getFirst().value() == from;
-        List<RowChange> fresh = followsOn ? changes : aboveFrontiers(from, changes);
+        List<RowChange> fresh = aboveFrontiers(from, changes);
         for (Part<Long> part : parts) {
             if (part.value() < from) {
                 gaps.add(new Gap(part.range(), OptionalLong.of(part.value())));
             } else if (part.value() < to) {
                 frontiers.put(part.range(), to);
             }
-        }
-        if (window != null && window.slowest.overlaps(range)) {
-            window = null;
         }
         return new Outcome(fresh, gaps);
     }
