@@ -53,13 +53,8 @@ public final class QueryHost {
             Supplier<EngineSession> sessions) {
         this.loop = environment.loop();
         this.sessions = sessions;
-        this.light =
-                new QuerySlots(loop, count -> environment.newWorker(role + "-query", count), threads, LIGHT_SLOT_TIME);
-        this.heavy = new QuerySlots(
-                loop,
-                count -> environment.newBackgroundWorker(role + "-scan", count),
-                Math.max(2, threads / 2),
-                HEAVY_SLOT_TIME);
+        this.light = new QuerySlots(environment, role + "-query", threads, LIGHT_SLOT_TIME);
+        this.heavy = new QuerySlots(environment, role + "-scan", Math.max(2, threads / 2), HEAVY_SLOT_TIME);
         this.maxQueries = environment.settings().count(role + ".max_queries", 8192);
         this.maxCursors = environment.settings().count(role + ".max_cursors", 128);
         this.timeLimit = environment.settings().duration(role + ".query_time_limit", Duration.ofMinutes(10));

@@ -1,5 +1,6 @@
 package io.minitable.engine.query;
 
+import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Worker;
 import java.time.Duration;
@@ -7,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 
 /**
  * Runs a few queries at a time, in order of arrival, so that a burst finishes sooner on average. A query that has
@@ -25,10 +25,9 @@ final class QuerySlots {
     private int quick;
     private int slow;
 
-    /** Takes its worker from {@code workers}, which is given the number of threads. */
-    QuerySlots(Loop loop, IntFunction<Worker> workers, int slots, Duration slotTime) {
-        this.loop = loop;
-        this.worker = workers.apply(slots + MAX_SLOW);
+    QuerySlots(Environment environment, String name, int slots, Duration slotTime) {
+        this.loop = environment.loop();
+        this.worker = environment.newWorker(name, slots + MAX_SLOW);
         this.slots = slots;
         this.slotTime = slotTime;
     }

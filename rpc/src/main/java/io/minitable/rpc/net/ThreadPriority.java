@@ -9,7 +9,7 @@ import java.lang.invoke.MethodHandle;
 @SuppressWarnings("restricted")
 final class ThreadPriority {
     /** About a sixth of an ordinary thread's share, so that the work still ends on a saturated machine. */
-    private static final int NICENESS = Integer.getInteger("niceness", 8);
+    private static final int NICENESS = 8;
 
     private ThreadPriority() {}
 
