@@ -3,8 +3,8 @@ package io.minitable.control;
 import io.minitable.core.Rate;
 import io.minitable.protocol.TableSampleStatus;
 import io.minitable.protocol.TableWatermark;
-import io.minitable.rpc.Catalog;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 
 /**
  * How far one sample is from being readable.

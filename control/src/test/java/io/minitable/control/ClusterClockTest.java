@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.protocol.ClockReading;
-import io.minitable.rpc.ClusterClock;
+import io.minitable.rpc.cluster.ClusterClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;

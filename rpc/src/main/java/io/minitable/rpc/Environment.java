@@ -3,6 +3,7 @@ package io.minitable.rpc;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
+import io.minitable.rpc.cluster.ClusterClock;
 import java.util.random.RandomGenerator;
 
 /** All that a role may take from outside. A process gives it real threads and sockets, the simulator virtual ones. */

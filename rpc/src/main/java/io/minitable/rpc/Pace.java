@@ -1,5 +1,6 @@
 package io.minitable.rpc;
 
+import io.minitable.rpc.cluster.ClusterClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,5 @@
 /**
- * A role's whole view of the world: its loop, its calls to other nodes, and what it knows of the cluster.
+ * A role's whole view of the world: its loop, its workers, and its calls to other nodes.
  *
  * <p>A role's state belongs to one {@link io.minitable.rpc.Loop}, and everything that it starts calls back on that
  * loop, so it needs no locks. It takes time, threads, randomness and the network from its

@@ -1,8 +1,8 @@
 package io.minitable.sample;
 
-import io.minitable.rpc.Cluster;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.sample.query.QueryService;
 import io.minitable.sample.replica.SampleServer;
 import io.minitable.sample.store.DuckDbStorage;

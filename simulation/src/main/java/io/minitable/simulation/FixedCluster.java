@@ -1,11 +1,11 @@
 package io.minitable.simulation;
 
 import io.minitable.protocol.CatalogState;
-import io.minitable.rpc.Catalog;
-import io.minitable.rpc.Cluster;
-import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.ClusterClock;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

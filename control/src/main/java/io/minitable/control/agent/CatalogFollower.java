@@ -2,11 +2,11 @@ package io.minitable.control.agent;
 
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
-import io.minitable.rpc.Catalog;
-import io.minitable.rpc.ControllerChannel;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NoAnswerException;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.minitable.control.clock;
 
 import io.minitable.protocol.ClockReading;
-import io.minitable.rpc.ClusterClock;
+import io.minitable.rpc.cluster.ClusterClock;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;

@@ -2,7 +2,7 @@ package io.minitable.control.clock;
 
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ClockState;
-import io.minitable.rpc.ClusterClock;
+import io.minitable.rpc.cluster.ClusterClock;
 import java.util.List;
 import java.util.Optional;
 

@@ -4,7 +4,7 @@ import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
 import io.minitable.protocol.WatermarkRecords;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -2,8 +2,8 @@ package io.minitable.control.leader;
 
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
-import io.minitable.rpc.Catalog;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.cluster.Catalog;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.minitable.control.leader;
 import io.minitable.control.state.TableTablets;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletEntry;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

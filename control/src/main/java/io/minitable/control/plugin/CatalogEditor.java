@@ -1,7 +1,7 @@
 package io.minitable.control.plugin;
 
 import io.minitable.protocol.TableDescriptor;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 
 /** The catalog, while a command is being applied. */
 public interface CatalogEditor {

@@ -7,9 +7,9 @@ import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
-import io.minitable.rpc.Catalog;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -40,7 +40,7 @@ public interface ControlContext {
     /** Completes once the state here holds everything that was committed before the call. */
     CompletableFuture<Void> confirmLeadership();
 
-    /** The cluster's time. Send it with a watermark, for {@link io.minitable.rpc.ClusterClock#observe}. */
+    /** The cluster's time. Send it with a watermark, for {@link io.minitable.rpc.cluster.ClusterClock#observe}. */
     ClockReading clock();
 
     /** The nodes with this role, oldest first. An identity that is not among them is gone. */

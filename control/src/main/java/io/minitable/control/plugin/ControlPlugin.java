@@ -2,7 +2,7 @@ package io.minitable.control.plugin;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 
 /** A part of the controllers with replicated state or leader's work of its own. Each controller has one instance. */
 public interface ControlPlugin {

@@ -4,7 +4,7 @@ import io.minitable.control.placement.Server;
 import io.minitable.control.plugin.ControlContext.Member;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ShardDescriptor;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

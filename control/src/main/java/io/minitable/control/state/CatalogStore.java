@@ -6,7 +6,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

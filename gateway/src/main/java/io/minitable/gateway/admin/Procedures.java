@@ -11,7 +11,7 @@ import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.syntax.Expression;

@@ -2,7 +2,7 @@ package io.minitable.gateway.catalog;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.parse.Keywords;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;

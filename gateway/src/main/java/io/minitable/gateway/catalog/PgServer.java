@@ -8,7 +8,7 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.StartupSettings;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.protocol.SqlRole;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.Set;

@@ -3,7 +3,7 @@ package io.minitable.gateway.catalog;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Transaction;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.fetch.Cancellation;

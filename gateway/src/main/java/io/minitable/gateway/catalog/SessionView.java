@@ -3,7 +3,7 @@ package io.minitable.gateway.catalog;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.syntax.Name;
 import java.util.ArrayList;

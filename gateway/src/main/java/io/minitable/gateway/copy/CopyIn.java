@@ -15,7 +15,7 @@ import io.minitable.gateway.wire.Formats;
 import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Output;
 import io.minitable.gateway.write.NewRows;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;

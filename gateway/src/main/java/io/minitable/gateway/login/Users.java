@@ -1,7 +1,7 @@
 package io.minitable.gateway.login;
 
 import io.minitable.protocol.SqlRole;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

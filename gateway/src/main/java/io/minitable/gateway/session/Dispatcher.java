@@ -17,7 +17,7 @@ import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.write.Writes;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.syntax.Query;

@@ -1,7 +1,7 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.client.MinitableClient;
-import io.minitable.rpc.Cluster;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.sql.execute.QueryRunner;
 
 /** What all the sessions of a gateway share. */

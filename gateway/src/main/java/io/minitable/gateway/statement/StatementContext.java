@@ -3,7 +3,7 @@ package io.minitable.gateway.statement;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Namespace;

@@ -13,7 +13,7 @@ import io.minitable.lab.sim.history.Attempt;
 import io.minitable.lab.sim.history.History;
 import io.minitable.lab.sim.history.Version;
 import io.minitable.protocol.Mutation;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.VirtualProcess;
 import java.time.Duration;
 import java.util.List;

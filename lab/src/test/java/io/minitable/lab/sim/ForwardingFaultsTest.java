@@ -14,7 +14,7 @@ import io.minitable.protocol.Segment;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
-import io.minitable.rpc.WatermarkReading;
+import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.VirtualNetwork.Packet;

@@ -13,7 +13,7 @@ public final class KeeperMethods {
     public static final Method<FrontierReport, FrontierReportReply> REPORT_FRONTIERS =
             Method.live("keeper.report_frontiers", FrontierReport.parser(), FrontierReportReply.parser());
 
-    /** Queries call it through a {@link io.minitable.rpc.WatermarkReader}. */
+    /** Queries call it through a {@link io.minitable.rpc.cluster.WatermarkReader}. */
     public static final Method<WatermarkRequest, WatermarkReply> READ_WATERMARKS =
             Method.live("keeper.read_watermarks", WatermarkRequest.parser(), WatermarkReply.parser());
 

@@ -3,7 +3,7 @@ package io.minitable.sample.replica;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.Retention;
+import io.minitable.rpc.cluster.Retention;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

@@ -1,11 +1,11 @@
 package io.minitable.sample.replica;
 
 import io.minitable.protocol.ShardDescriptor;
-import io.minitable.rpc.Catalog;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sample.replica.ShardReplica.Assignment;
 import java.time.Duration;
 import java.util.ArrayList;

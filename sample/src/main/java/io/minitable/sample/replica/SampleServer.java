@@ -1,10 +1,10 @@
 package io.minitable.sample.replica;
 
-import io.minitable.rpc.Cluster;
-import io.minitable.rpc.ControllerChannel;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.ControllerChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

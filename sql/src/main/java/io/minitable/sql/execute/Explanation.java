@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PartialQuery;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.plan.Plan;

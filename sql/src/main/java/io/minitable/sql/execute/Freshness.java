@@ -2,7 +2,7 @@ package io.minitable.sql.execute;
 
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
-import io.minitable.rpc.WatermarkReading;
+import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.fetch.SampleView;
 import java.time.Duration;
 import java.util.OptionalLong;

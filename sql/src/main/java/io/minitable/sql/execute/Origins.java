@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.rewrite.Trees;

@@ -1,7 +1,7 @@
 package io.minitable.sql.execute;
 
 import io.minitable.core.Rate;
-import io.minitable.rpc.Catalog;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.estimate.Estimates;

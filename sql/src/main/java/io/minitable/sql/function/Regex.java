@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.SqlState;
+import io.minitable.sql.function.regex.LongestMatch;
+import io.minitable.sql.function.regex.RegexShape;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Pace;
+import io.minitable.rpc.cluster.ClusterClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

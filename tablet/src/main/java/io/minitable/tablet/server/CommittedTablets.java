@@ -2,8 +2,8 @@ package io.minitable.tablet.server;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.rpc.ClusterClock;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;

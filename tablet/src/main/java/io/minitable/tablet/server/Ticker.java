@@ -2,10 +2,10 @@ package io.minitable.tablet.server;
 
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.TabletCommand;
-import io.minitable.rpc.Catalog;
-import io.minitable.rpc.Cluster;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Tablet;

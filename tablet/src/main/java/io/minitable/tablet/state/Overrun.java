@@ -2,7 +2,7 @@ package io.minitable.tablet.state;
 
 import io.minitable.core.Micros;
 import io.minitable.protocol.TabletOverrun;
-import io.minitable.rpc.ClusterClock;
+import io.minitable.rpc.cluster.ClusterClock;
 
 /**
  * Without a clock a tablet counts on by a microsecond a request, and a long outage takes it past the time at which the

@@ -1,4 +1,4 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
 import io.minitable.protocol.ClockReading;
 import java.util.OptionalLong;

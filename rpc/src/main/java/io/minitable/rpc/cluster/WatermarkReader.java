@@ -1,7 +1,9 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
 import io.minitable.core.SqlState;
 import io.minitable.protocol.WatermarkRequest;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Loop;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;

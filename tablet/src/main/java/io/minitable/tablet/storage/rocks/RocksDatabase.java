@@ -1,7 +1,10 @@
-package io.minitable.tablet.storage;
+package io.minitable.tablet.storage.rocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.StoreOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

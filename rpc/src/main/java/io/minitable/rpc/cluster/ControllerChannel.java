@@ -1,8 +1,15 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.Backoff;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.Method;
+import io.minitable.rpc.NoAnswerException;
+import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,8 @@
-package io.minitable.tablet.storage;
+package io.minitable.tablet.storage.rocks;
 
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.StoreException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;

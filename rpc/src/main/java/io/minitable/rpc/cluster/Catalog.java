@@ -1,10 +1,11 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.rpc.Messages;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,8 +1,9 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
 import io.minitable.core.Rate;
 import io.minitable.protocol.TableWatermark;
 import io.minitable.protocol.WatermarkReply;
+import io.minitable.rpc.Messages;
 import java.util.OptionalLong;
 
 /** The keeper's answer to one linearizable read. Immutable, so any thread may use it. */

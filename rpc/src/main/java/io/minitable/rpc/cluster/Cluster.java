@@ -1,5 +1,6 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
+import io.minitable.rpc.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

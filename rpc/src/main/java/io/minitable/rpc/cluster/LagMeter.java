@@ -1,4 +1,4 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;

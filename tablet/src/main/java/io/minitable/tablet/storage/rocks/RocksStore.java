@@ -1,8 +1,17 @@
-package io.minitable.tablet.storage;
+package io.minitable.tablet.storage.rocks;
 
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.Store;
+import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.StoreHealth;
+import io.minitable.tablet.storage.StoreOptions;
+import io.minitable.tablet.storage.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.minitable.sql.function;
+package io.minitable.sql.function.regex;
 
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The structure of a translated regular expression: alternatives, each a sequence of quantified pieces. */
-record RegexShape(List<List<Piece>> alternatives) {
+public record RegexShape(List<List<Piece>> alternatives) {
     static final int UNBOUNDED = -1;
 
     private static final Pattern QUANTIFIER = Pattern.compile("(?:[*+?]|\\{([0-9]{1,4})(,([0-9]{0,4}))?\\})(\\?)?");
@@ -48,7 +48,7 @@ record RegexShape(List<List<Piece>> alternatives) {
     }
 
     /** Empty if the pattern is malformed, which the engine reports. */
-    static Optional<RegexShape> parse(List<String> tokens) {
+    public static Optional<RegexShape> parse(List<String> tokens) {
         List<String> rest = new ArrayList<>(tokens.reversed());
         RegexShape shape = alternatives(rest);
         return rest.isEmpty() ? Optional.of(shape) : Optional.empty();
@@ -63,7 +63,7 @@ record RegexShape(List<List<Piece>> alternatives) {
     }
 
     /** Some runs of plain characters that every match contains, if case matters. */
-    List<String> requiredWords() {
+    public List<String> requiredWords() {
         if (alternatives.size() > 1) {
             return List.of();
         }

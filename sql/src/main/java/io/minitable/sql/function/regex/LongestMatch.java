@@ -1,4 +1,4 @@
-package io.minitable.sql.function;
+package io.minitable.sql.function.regex;
 
 import io.minitable.core.MinitableException;
 import io.minitable.sql.syntax.Errors;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Arranges a translated regular expression so that its first match is also its longest, or refuses it. */
-final class LongestMatch {
+public final class LongestMatch {
     /** The checks here compare parts pairwise. */
     private static final int MAX_TOKENS = 1000;
 
@@ -36,7 +36,7 @@ final class LongestMatch {
 
     private LongestMatch() {}
 
-    static List<String> arranged(List<String> tokens, boolean ignoreCase, boolean byLine) {
+    public static List<String> arranged(List<String> tokens, boolean ignoreCase, boolean byLine) {
         Request request = new Request(List.copyOf(tokens), ignoreCase, byLine);
         List<String> arranged = ACCEPTED.get(request);
         if (arranged == null) {

@@ -1,7 +1,7 @@
-package io.minitable.sql.function;
+package io.minitable.sql.function.regex;
 
-import io.minitable.sql.function.RegexShape.Greed;
-import io.minitable.sql.function.RegexShape.Piece;
+import io.minitable.sql.function.regex.RegexShape.Greed;
+import io.minitable.sql.function.regex.RegexShape.Piece;
 import io.minitable.sql.syntax.Errors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,5 +1,10 @@
-package io.minitable.tablet.storage;
+package io.minitable.tablet.storage.rocks;
 
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package io.minitable.sql.function;
+package io.minitable.sql.function.regex;
 
 import java.util.BitSet;
 import java.util.LinkedHashMap;

@@ -1,5 +1,8 @@
-package io.minitable.tablet.storage;
+package io.minitable.tablet.storage.rocks;
 
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.StoreHealth;
+import io.minitable.tablet.storage.StoreOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

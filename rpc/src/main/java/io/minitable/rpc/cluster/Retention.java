@@ -1,4 +1,4 @@
-package io.minitable.rpc;
+package io.minitable.rpc.cluster;
 
 import io.minitable.core.Settings;
 import java.time.Duration;
