@@ -1,7 +1,8 @@
 # Storage layout and the cost of a write
 
 **The problem.** The target is twice PostgreSQL's mutations a CPU-second. At `baseline` we did 0.8 times in batches and 1.1
-times singly (`bench/writes`, 3 million rows). We ended at 1.4 and 1.7: a miss. `docs/performance.md` has the runs.
+times singly (`bench/writes`, 3 million rows). The first round of work ended at 1.4 and 1.7. [The second](write-cost.md)
+changed some of the options below. `docs/performance.md` has the runs.
 
 ## Strata
 
@@ -68,7 +69,7 @@ against 2,491 and 2,556) and halved its throughput.
 
 The first version paced always, which held a lone client to 500 writes a second. Now pacing starts only when work overlaps.
 On ten separate machines more than half of the CPU was still the kernel's, since a follower syncs for each peer that writes to
-it, so log syncs are paced in the same way, at 1 ms. **That last change has not been timed.**
+it, so log syncs are paced in the same way, at 1 ms. [Pacing was timed, and changed, later](write-cost.md#single-writes-and-their-waits).
 
 ## A flaw in the benchmark
 
