@@ -92,7 +92,7 @@ deletion of files did less (23 and 10, against 12 and 7), and was not built.
 
 **Backfills.** Their pace went from 32 to 128 MB a second, since at 20 million rows the throttle alone took a second. It still takes
 2.0 s (*quiet*): a server reads a chunk, sends it, and waits, one at a time. Write p99 rose from 7 to 17 ms meanwhile. The message of
-2 MB was built on the loop, and is now built by the reader.
+2 MB was built on the loop, and is now built by the reader; after that, at 4 million rows, p99 still rose from 6 to 11 ms.
 
 **The cost of a sample** was lost among compactions when one long phase was compared with another. The benchmark now drops and makes the
 sample many times, and gives a confidence interval. Sixteen cycles resolve it to 4 points, still more than the target of 3.
@@ -103,5 +103,10 @@ G1 kept a tablet server's heap at 60 to 120 MB and marked it every few seconds, 
 for young objects there were a fifth as many pauses. So the heap now keeps 60% free, and a full collection after 30 idle seconds
 gives it back; a concurrent one left 140 to 300 MB. The cache went from 128 to 64 MB.
 
-Idle, that gives 317 to 336 MB, from 350 to 460, and the target of 256 is still missed: a fresh server has 143 MB, and the full cache adds 64. The peak
+Idle, that gives 317 to 337 MB, from 350 to 460, and the target of 256 is still missed: a fresh server has 143 MB, and the full cache adds 64. The peak
 under a bulk load **rose** from 525 to 876 MB.
+
+## A mistake in the measurement
+
+PostgreSQL's run at 20 million rows was given 11 minutes, needed more, and its output was lost in a pipe's buffer. The ratios are therefore from
+4 million rows on a busy machine. They are kind to us in a second way: on a quiet machine PostgreSQL had backfilled 3 million rows in 1.2 to 2.8 s.
