@@ -160,6 +160,22 @@ class DisksThatForgetTest {
         assertThat(write).as("a write that only the leader has").isNotCompleted();
     }
 
+    @Test
+    void aLateAppendLeavesNoReplicaOfAGroupThatItsSenderHasForgotten() {
+        TestNode.Backup beforeTheGroup = first.backUp();
+        List<TestNode> founders = List.of(first, second, third);
+        third.process.pause();
+        groups.create(first, GROUP, founders);
+        groups.create(second, GROUP, founders);
+        groups.write(GROUP, 1);
+        first.host.dissolve(GROUP);
+        second.host.dissolve(GROUP);
+        first.restore(beforeTheGroup);
+        third.process.resume();
+        groups.await("a blank replica", () -> third.host.group(GROUP).isPresent());
+        groups.await("it to go", () -> third.host.groups().isEmpty());
+    }
+
     /** Holds the leader's appends with such an entry, except those to one node. */
     private void holdAppends(TestNode spared, Predicate<GroupEntry> rule) {
         world.network()

@@ -3,7 +3,6 @@ package io.minitable.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
@@ -91,7 +90,7 @@ final class RandomFaults {
             }
         }
         wanted.replaceAll((_, _) -> TestGroups.refs(pick(3)));
-        settle(true);
+        settle();
         groups.nodes.add(lost);
         paused.remove(lost);
         lost.wipe();
@@ -110,10 +109,10 @@ final class RandomFaults {
             world.runFor(Duration.ofMillis(random.nextBoolean() ? random.nextInt(10) : random.nextInt(1500)));
         }
         wanted.replaceAll((_, voters) -> voters.size() == 3 ? voters : TestGroups.refs(pick(3)));
-        settle(false);
+        settle();
     }
 
-    private void settle(boolean machineLost) {
+    private void settle() {
         heal();
         groups.await(
                 "all moves",
@@ -128,22 +127,8 @@ final class RandomFaults {
                             .filter(node -> wanted.get(groupId).contains(node.self))
                             .toList());
             assertThat(groups.write(groupId, 1)).isGreaterThan(acknowledged.getOrDefault(groupId, 0L));
-            if (machineLost) {
-                evictBlankReplicas(groupId);
-            }
             groups.awaitSettled(groupId);
         }
-    }
-
-    /** One that knows only a leader that is now lost has nobody to ask. The controllers tell it of its removal. */
-    private void evictBlankReplicas(long groupId) {
-        GroupMembers members = groups.awaitLeader(groupId).group(groupId).members();
-        groups.nodes.stream()
-                .filter(node -> node.host
-                        .group(groupId)
-                        .filter(group -> group.members().getIndex() == 0)
-                        .isPresent())
-                .forEach(node -> node.host.evict(groupId, members));
     }
 
     private void load() {

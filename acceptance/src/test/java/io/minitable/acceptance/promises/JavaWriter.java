@@ -20,22 +20,28 @@ record JavaWriter(Table ledger, Evidence evidence, Random random) implements Cro
     private static final List<Kind> KINDS = List.of(Kind.PUT, Kind.INSERT, Kind.RETAG, Kind.DELETE, Kind.ERASE);
     private static final int BURST = 8;
 
-    /** Further writes to keys of the same burst, which must not overtake the first. */
-    private static final int REPEATS = 4;
+    /** While a burst waits, as in a failover, its keys are written again. Those writes must not overtake it. */
+    private static final int MAX_REPEATS = 20;
+
+    private static final int MAX_PAUSE_MILLIS = 100;
 
     @Override
-    public boolean step() {
+    public boolean step() throws InterruptedException {
         List<String> keys = new ArrayList<>();
         List<CompletableFuture<Write>> calls = new ArrayList<>();
-        for (int i = 0; i < BURST + REPEATS; i++) {
-            keys.add(i < BURST ? Ledger.anyKey(random) : keys.get(random.nextInt(i)));
-            Kind kind = KINDS.get(random.nextInt(KINDS.size()));
-            calls.add(write(keys.getLast(), new Request(kind, evidence.newTag(), 0)));
+        for (int i = 0; i < BURST; i++) {
+            keys.add(Ledger.anyKey(random));
+            calls.add(write(keys.getLast()));
         }
-        boolean wasRead = read(Ledger.anyKey(random)).join();
+        CompletableFuture<Boolean> read = read(Ledger.anyKey(random));
+        for (int i = 0; i < MAX_REPEATS && !calls.stream().allMatch(CompletableFuture::isDone); i++) {
+            keys.add(keys.get(random.nextInt(BURST)));
+            calls.add(write(keys.getLast()));
+            Thread.sleep(Math.min(MAX_PAUSE_MILLIS, 1 + i * i));
+        }
         List<Write> writes = calls.stream().map(CompletableFuture::join).toList();
         requireOrderOfEachKey(keys, writes);
-        return wasRead
+        return read.join()
                 && writes.stream()
                         .allMatch(write -> write.outcome() == Outcome.APPLIED || write.outcome() == Outcome.SKIPPED);
     }
@@ -52,7 +58,8 @@ record JavaWriter(Table ledger, Evidence evidence, Random random) implements Cro
         }
     }
 
-    private CompletableFuture<Write> write(String key, Request request) {
+    private CompletableFuture<Write> write(String key) {
+        Request request = new Request(KINDS.get(random.nextInt(KINDS.size())), evidence.newTag(), 0);
         long start = Span.now();
         return send(key, request).handle((result, error) -> {
             long timestamp = error == null ? result.commitTimestamp() : 0;

@@ -35,6 +35,7 @@ final class CatchUp<R> {
     private static final int LEADERLESS_TICKS = 20;
     private static final int FRESH_TICKS = 20;
     private static final int COMPLAINT_TICKS = 600;
+    private static final int ABANDONED_TICKS = 200;
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
 
     private final Host<R> host;
@@ -58,6 +59,9 @@ final class CatchUp<R> {
     private long nextInquiryTick;
     private long ledTick;
 
+    /** When another node last showed that it has the group. */
+    private long signOfLifeTick;
+
     CatchUp(Host<R> host, Replica<R> replica, GroupLog log) {
         this.host = host;
         this.replica = replica;
@@ -67,6 +71,7 @@ final class CatchUp<R> {
         this.nonce = surroundings.environment().random().nextLong();
         this.lives = new Lives(log, surroundings, nonce, replica.isFirstLife());
         this.ledTick = ticker.now();
+        this.signOfLifeTick = ledTick;
         // A blank replica is often a split's child that is about to be made here.
         this.nextInquiryTick = log.isBlank() ? ticker.now() + 2 : 0;
     }
@@ -99,6 +104,15 @@ final class CatchUp<R> {
 
     boolean isTransferring() {
         return !transfer.isDone();
+    }
+
+    /** Whether the replica has nothing, and nobody to get it from. A late message can make one for a group that has ended. */
+    boolean isAbandoned() {
+        return log.isBlank()
+                && replica.isOpen()
+                && replica.applier().machine() == null
+                && !isTransferring()
+                && ticker.since(signOfLifeTick) > ABANDONED_TICKS;
     }
 
     CompletableFuture<Void> transferEnded() {
@@ -158,6 +172,7 @@ final class CatchUp<R> {
     /** Takes note of an append or a ballot. */
     void observe(NodeRef sender, GroupMessage message) {
         contact = sender;
+        signOfLifeTick = ticker.now();
         GroupMessage.Append append = message.getAppend();
         leaderCommitIndex = Math.max(leaderCommitIndex, append.getCommitIndex());
         if (append.getOldest() && !log.matches(append.getPreviousIndex(), append.getPreviousTerm())) {
@@ -200,6 +215,9 @@ final class CatchUp<R> {
         }
         if (report.getMembers().getIndex() > newestMembers.getIndex()) {
             newestMembers = report.getMembers();
+        }
+        if (report.getLastIndex() > 0) {
+            signOfLifeTick = ticker.now();
         }
         LogEnd end = new LogEnd(report.getLastTerm(), report.getLastIndex());
         Peer earlier = peers.get(sender.getId());

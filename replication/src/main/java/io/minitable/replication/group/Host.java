@@ -218,6 +218,14 @@ public final class Host<R> implements ReplicationHost<R> {
         return replica(groupId);
     }
 
+    /** Drops a blank replica as a restart would. It leaves no tombstone, so the group can invite this node again. */
+    void forget(Replica<R> replica) {
+        LOGGER.info("forgetting the blank replica of group {}", replica.id());
+        replicas.remove(replica.id());
+        replica.stop();
+        keepRemnant(replica.log());
+    }
+
     boolean isNew(long groupId) {
         return groupId >= firstNewGroupId;
     }

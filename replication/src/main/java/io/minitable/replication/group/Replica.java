@@ -349,6 +349,9 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
             office.tick();
         }
         catchUp.tick();
+        if (catchUp.isAbandoned()) {
+            host.forget(this);
+        }
     }
 
     /** Ends all activity, for good. */
