@@ -18,7 +18,7 @@ For each shape, a DuckDB table of signed totals. A refresh is two statements: ap
 | minimum and maximum | Always scan. Keep the extremes of the added and of the removed rows. | The second, with a scan when they meet. A maximum that many rows share is scanned almost every time. |
 | when to keep | On the second sight. On the first. | The first. It makes a new panel 0 to 30% dearer, but the second sight would scan all 3,000 panels twice after a restart. |
 | when memory is spent | Evict the least recent. Admit nothing. | Admit nothing. Dashboards cycle, so the least recent is the next one due. |
-| where the totals live | Java's heap. DuckDB. | DuckDB, so that grouping, sums and the finishing SQL have one implementation. This is the choice to revisit; see below. |
+| where the totals live | Java's heap. DuckDB. | DuckDB, so that grouping, sums and the finishing SQL have one implementation. Small results have since moved to the heap; see below. |
 
 Only the chosen options were built. `sample.reuse=off` keeps the re-scan in the product, and the tag `baseline` has the
 version that scanned every query with a join. The figures are in [performance.md](../docs/performance.md).
@@ -37,16 +37,50 @@ version that scanned every query with a join. The figures are in [performance.md
 | one thread instead of two, 2 million rows, 3% churn | count 17 to 12; top hosts 53 to 31 |
 | joining the changes to 250,000 groups instead of grouping all again | top hosts 64 to 43; nothing for distinct hosts or the median |
 
-So the floor is about 5 ms for each shard, and it is planning. Below that lies evaluating the common filters and totals in
+That left about 5 ms for each shard, nearly all planning. Below that lies evaluating the common filters and totals in
 Java, which would be a second query engine to keep exact.
 
 **One queue was enough.** Queries took turns by arrival, so a panel on the smallest sample waited behind scans of the
 largest: in an overloaded run all three samples had the same answer age, 3.0 s at p50. Scans now have their own queue.
 
+## Fewer statements
+
+On the slice a request to a shard still cost 10 ms. We profiled a copy of it that gives the sample servers the same work for a tenth of the
+source: 4 million rows, samples of 100%, 10% and 1%, and 2,000 mutations a second. Inside a statement nothing stood out: parsing took a quarter,
+and binding, optimizing and running about a fifth each. So the way to gain was to run fewer.
+
+| found | done |
+| --- | --- |
+| The statement that adds the cells up cost 3 ms, often for ten rows. | Up to 1 MB of counts and exact sums is kept in Java's heap, and a refresh is one statement that writes nothing. Java only adds numbers; DuckDB still evaluates every expression. |
+| A median's second round was scanned on 7 refreshes in 10, a quarter of the largest sample's CPU. Its stretches are part of its shape, and they move. | When the first round shows few rows, the second is the plain query, whose shape stays. Scans fell to 5 in 35. |
+| Small samples skipped the largest band's changes. | [A second table](sample-store.md#a-second-table-for-the-small-bands). |
+| A gateway's turns expire after a second, which admits 8 queries a second however slow the shards are. They then aged on the shards. | At most 16 slow queries of a rate run beside those whose turn it is. |
+| A regular expression ran on every URL. | The gateway first searches for the words that a match must have: 479 ms to 355 for a new panel. |
+
+Old and new alternated on one loaded table, each after a restart and 70 s of warm-up. The machine's load average was 55 to 210, so the latencies say
+little, and in all but one run the backlog of the warm-up reached into the measurement. These six runs shared a seed and were not checked.
+
+| | new | old | new | old | new | old |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| sample servers' CPU for 3,000 queries in one second, s | 45 | 61 | 39 | 64 | 45 | 76 |
+| time for them, s | 19 | 25 | 15 | 34 | 23 | 38 |
+| sample servers' CPU in 45 s of ordinary load, s | 71 | 105 | 54 | 88 | 69 | 135 |
+| answer age p99 of the smallest sample, ms | 307 | 2,523 | 243 | 705 | 467 | 4,915 |
+| the same of the largest | 6,193 | 2,474 | 285 | 815 | 6,193 | 3,670 |
+
+**A wrong guess** shows in the last line. "New" ran scans at a low priority, to keep them out of the refreshes' way. While every panel was new, the
+refreshes and small scans then left them almost nothing, and they aged in their queue. Scans have their full share again, and only folds, snapshots
+and audits give way; the other version is commit 8f4522b. One run after that, with a new seed and a load average near 40, had answer ages of 192,
+209 and 256 ms at p99, no refusal in its warm-up, and passed `check`. The burst took 16 s there, against the target's 10.
+
+Also tried, with no gain beyond the noise: sixteen optimizer passes off, no statistics propagation, no join ordering, and a larger thread cache in
+`malloc`. Grouping by the sign instead of multiplying by it saved about 0.5 ms of 3.3, and was not built.
+
 ## What is still slow
 
 - A panel with very many groups is added up again on each refresh.
-- A new panel that runs a regular expression on every URL gains little on ClickHouse, since both spend their time matching.
+- A panel that is finished on the shard, as medians and top lists are, keeps its cells in DuckDB and costs two to three times as much.
+- In a burst the sample servers use only four fifths of their cores. The cause was not found.
 - After a restart every panel is new. For the first minute the sample servers do the work of re-scanning.
 
 ## How we know that it is exact

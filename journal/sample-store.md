@@ -83,6 +83,8 @@ so the gain fades as the rows churn.
 
 Making three samples of an empty table with 400 tablets took 134 s: 1,200 chunks, each with its own transaction and fsync. Every tablet
 server sends at once, so the chunks that wait now go into one transaction. Those that overlap an earlier one wait for the next.
+With 400 tablets on 12 servers, held to ten cores, it then took 14 s and 404 commits on a sample server. The first figure is from 50 servers on an
+overloaded machine, so the two are not a comparison. Each server sends one chunk at a time, so a commit can hold more the more servers there are.
 
 ## Catching up
 
