@@ -128,4 +128,28 @@ class WatermarkSettingsTest {
             assertThat(analyst.notices().getFirst()).endsWith("stale=true");
         }
     }
+
+    @Test
+    void anAnswerThatBecomesStaleOnTheGatewayNeverSaysThatItIsFresh() throws SQLException {
+        String slow = """
+                SELECT %s, (SELECT count(*) FROM ledger),
+                  (SELECT max(length(md5(md5((a * b)::text))))
+                   FROM generate_series(1, 2500) a, generate_series(1, 2500) b)""";
+        try (Analyst analyst = analyst(0)) {
+            analyst.run("SET minitable.max_staleness = '700ms'");
+            analyst.run("SET minitable.on_stale = 'mark'");
+            analyst.run(slow.formatted("1"));
+            boolean saysStale;
+            try {
+                saysStale = analyst.run(slow.formatted("minitable_stale()"))
+                        .getFirst()
+                        .getFirst()
+                        .equals("t");
+            } catch (SQLException refusal) {
+                assertThat(refusal.getMessage()).contains("became stale");
+                return;
+            }
+            assertThat(analyst.notices().getFirst()).endsWith("stale=" + saysStale);
+        }
+    }
 }

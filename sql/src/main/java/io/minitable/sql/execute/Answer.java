@@ -52,11 +52,10 @@ final class Answer implements QueryResult {
     }
 
     /** Makes this the answer of a sample, if it is still fresh enough once its first rows are there. */
-    void certify(SampleView view, ReadSettings settings) {
+    Freshness certify(SampleView view, ReadSettings settings) {
         computeAhead();
-        notices.addFirst(Freshness.now(view, settings)
-                .requireAccepted(settings)
-                .notice(query.origins().largestRate()));
+        Freshness freshness = Freshness.now(view, settings).requireAccepted(settings);
+        notices.addFirst(freshness.notice(query.origins().largestRate()));
         watermark = OptionalLong.of(view.watermark());
         Set<Caveat> caveats = query.estimates().caveats();
         if (caveats.contains(Caveat.AT_EXTREME)
@@ -66,6 +65,7 @@ final class Answer implements QueryResult {
         }
         noteWeakRows();
         caveats.forEach(caveat -> notices.add(new Notice(false, caveat.notice())));
+        return freshness;
     }
 
     /** The sampled rows behind each of the first rows. */

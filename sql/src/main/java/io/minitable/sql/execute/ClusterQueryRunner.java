@@ -151,8 +151,13 @@ public final class ClusterQueryRunner implements QueryRunner {
                 view == null ? null : Freshness.now(view, context.settings()).requireAccepted(context.settings());
         var answer = new Answer(
                 execution, PreparedQuery.withAge(plan.finalQuery(), freshness), query, context.cancellation());
-        if (view != null) {
-            answer.certify(view, context.settings());
+        if (view != null && freshness != null) {
+            Freshness certified = answer.certify(view, context.settings());
+            if (certified.isStale() && !freshness.isStale() && PreparedQuery.asksIfStale(plan.finalQuery())) {
+                throw SqlState.TOO_STALE.error(
+                        "the answer became stale after minitable_stale() was computed as false",
+                        "Run the query again, or raise minitable.max_staleness.");
+            }
             if (context.settings().readAt().isEmpty()) {
                 remember(view.watermark(), query, answer, context);
             }

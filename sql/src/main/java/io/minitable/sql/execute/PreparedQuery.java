@@ -75,6 +75,10 @@ record PreparedQuery(
                 freshness == null ? null : freshness.isStale());
     }
 
+    static boolean asksIfStale(Relation finalQuery) {
+        return !fill(finalQuery, "minitable_stale", true).equals(fill(finalQuery, "minitable_stale", false));
+    }
+
     private static Relation fill(Relation query, String function, @Nullable Object value) {
         return Trees.replaceAll(
                 query,
