@@ -30,8 +30,8 @@ specification that it was built to. None of them is in this repository.
 - [How the client orders, batches and retries](client-batching.md)
 - [Writes through SQL](sql-writes.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
-- [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
 - [Corrupt files and full disks](storage-faults.md)
+- [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
 
 **The sample store**
 
