@@ -1,12 +1,18 @@
-# From one machine to 56
+# From one machine to 600 servers
 
-## What was run, and what was not
+## First, one server to a machine
 
-The plan was 10, 30, 100 and then 600 tablet servers. The pool of machines would not give them: two first requests for 15
-were refused, a later one for 86 more was refused, and those that went through came back 4 of 22 and 6 of 48 short. 56 tablet
-servers was all that could be had at once. `docs/scale.md` has the figures.
+The plan was 10, 30, 100 and then 600 tablet servers, each on a machine of 2 cores. The pool of machines would not give them: two
+first requests for 15 were refused, a later one for 86 more was refused, and those that went through came back 4 of 22 and 6 of 48
+short. 56 was all that could be had at once. Every run passed `check`, at 3,333 mutations a second a server.
 
-## Bottlenecks met
+| tablet servers | 10 | 25 | 30 | 56 |
+| --- | --- | --- | --- | --- |
+| write p50; p99, ms | 15; 51 | 20; 61 | 20; 67 | 30; 95 |
+| answer age p99, ms | 204 | 208 | 274 | 485 |
+| commit | ecdd200 | 7a0eff0 | 11a310a | 1fb9496 |
+
+## Bottlenecks up to 56
 
 **System calls, not Java.** At 10 servers each used 1.2 to 1.4 cores for 3,333 writes a second, still warming up, and over
 half of the machine's busy time was in the kernel. A 15 s flight recording was flat: applying 37% of the Java samples, TLS
@@ -27,13 +33,44 @@ One request for each server instead of each tablet is the obvious next step.
 **Sample servers' CPU** was 1.3 cores each at 56 servers with only 220,000 sampled rows. Nearly all of that is a fixed cost for
 each panel and shard, and for each tablet server's message at each tick.
 
+## Then eight servers to a machine
+
+Machines were scarce by number more than by size, so the next runs put 8 servers on each machine of 8 cores, and asked for more
+machines every quarter of an hour. A trial showed that this fits: 0.55 cores a server, and 5.7 a machine with the kernel and the tunnel. The
+commands were rehearsed on 10, 19, 31 and 48 machines before the run on 89. `docs/scale.md` has the figures. What it costs is write
+latency: 4.5 ms at p50 on those machines when idle, and 20 ms when they are 80% busy, with a round trip of 3 ms and an fsync of 0.5.
+
+**Needless moves.** Losing 192 replicas led to 330 moves at 88 servers and 518 at 168. We took them for a repair gone wrong. The
+repair was exact, and the rest was balancing, because a bulk load makes even servers look uneven for a while. An imbalance must now
+last three minutes. That left 74 balancing moves at 280 servers and 198 at 600, whose need we have not looked into.
+
+**600 servers on 21 machines** came before there were machines for the real run. With 29 servers on 8 cores, ticks alone took a third of
+the machine, and 60,000 mutations a second saturated it. Answer age p99 was 1.5 s, and 5.5 s at worst when a machine was cut off. It passed `check`, and
+showed the next bottleneck: a new 2% sample took **171 s**, against 6 s at 168 servers.
+
+**The tree of frontiers.** Our first guess for those 171 s was a loop of timeouts, in which a chunk that waits 15 s is sent again and
+must then replace its own rows. We never saw that. Thread dumps during the next backfill, at 280 servers, showed a store that was often
+idle, and an event loop that was 64% busy even with no writes. 80% of its samples were in `Coverage.acceptSegment`. Every tablet sends a
+segment for each band at each tick, 90,000 a second to one server, and each took about sixteen descents of a tree of long keys. A segment
+that follows on now takes one (55cd500). At 600 servers the sample was then ready in 9 s. That run also had five sample servers instead of
+three, half the tick, and machines that were not starved, so it does not say how much of the gain was this change.
+
+**The load generators.** At 600 servers each of 11 made 182,000 mutations a second. On the two whose machines were about half busy, write
+p99 was 77 and 80 ms. On those that were three quarters busy it was 214 to 281 ms. Their own schedule was at most 7 ms late at p99,
+so the wait is in the Java client or in the machine's tunnel. We did not find out which.
+
+**Stalls while loading.** Four of 600 servers were silent for long enough to be called down, while the table was made and loaded. They came
+back by themselves, and the cause is not known.
+
+**Not run:** 100 or 600 machines with one server each, a repeat of the run at 600, and tables near the real size. A server held 100,000 rows.
+
 ## What the fault runs found
 
-`docs/guarantees.md` has the two runs of 30 minutes. Neither broke a promise. In the second, 1,203 writes were refused with `22023`,
+The first two runs of 30 minutes, of 119f38e and 1fb9496 with 65 and 54 faults, broke no promise. In the second, 1,203 writes were refused with `22023`,
 which clients do not retry. The one source of that code for a well-formed write is the guard against a timestamp far ahead of the
 clock, and in that run the controllers had all restarted with their dates hours ahead, so the cluster's clock leapt. A tablet server
-that had not heard yet took an honest client's timestamp for a wild one. The guard now answers `57P03`, which is retried. The run was
-not repeated after that, nor after the two fixes to the sample store in `audit.md` and `memory-shortage.md`.
+that had not heard yet took an honest client's timestamp for a wild one. The guard now answers `57P03`, which is retried.
+`docs/guarantees.md` has the run that came after that.
 
 ## A mistake in the measurement
 
