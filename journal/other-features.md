@@ -60,8 +60,8 @@ columns in a test of the driver alone:
 | appender in one transaction (chosen) | 344, 369, 417, 365 |
 | a table function written in Java | 254, 140, 206, 189 |
 
-The table function would also spare a small query the statements that make and fill its table, which are 60% of its time on the
-tablet's query thread. It is the next thing to try. It has no setter for `uuid` or `bytea`, and a failed query is run a second
+A sum over 100 rows takes 55 times as long as in PostgreSQL. The table function would spare it the statements that make and fill its
+table, which are 60% of its time on the tablet's query thread. It is the next thing to try. It has no setter for `uuid` or `bytea`, and a failed query is run a second
 time to get its message, so its rows would have to be kept.
 
 **Start-up** is the JVM's loading of classes. The JDK's AOT cache took an empty `import` from 0.94 to 0.63 s and a node with all
