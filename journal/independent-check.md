@@ -1,13 +1,16 @@
 # The independent check
 
-A model that had written none of the product made this check. It read the design, the interface, the README and
-`docs/`, listed what they promise, and tested that through `bin/minitable`, psql, psycopg, JDBC and the Java client, on
-real local clusters. It then made one fix of its own, marked below, which nobody else has reviewed.
+The check was made twice, each time by a model that had written none of the product. It read the design, the interface, the README and
+`docs/`, listed what they promise, and tested that on real local clusters. The second check also reviewed what had changed since
+`55dacbb`. Fixes marked **by the checker** have tests, but nobody else has reviewed them.
+
+**On `b045ae6`, no promise was seen to break**, in 152 faults, 595,530 row writes and 31,100 sample reads. Before that the second check
+found two ways to lose a write, a stale answer that passed for fresh, and a node that never became healthy. All four are fixed.
 
 ## The problem
 
 `minitable workload` and `check` already judged the promises, but their authors also wrote the servers, and they
-leave gaps. Reading `lab/check` showed these:
+leave gaps. Reading `lab/check` showed the first checker these:
 
 - Only the Java client writes. Nothing recorded SQL writes under faults: counters, conditions, statements of many rows,
   or whether an error other than `40003` really means that nothing was written.
@@ -23,12 +26,12 @@ None of these makes a verdict of `check` wrong about what it covers.
 
 ```sh
 mvn -pl acceptance -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest=PromisesTest \
-    -Dminitable.seed=7 -Dminitable.rounds=3
+    -Dminitable.seed=202 -Dminitable.rounds=4
 ```
 
 Six SQL writers on both gateways and a Java client share 1,000 keys, and every write leaves a tag of its own. Three
-analysts read samples under every watermark setting. Three users fill, read and truncate a second table. An operator
-splits, moves, drains, audits, adds columns, and adds and drops samples. A round has eight faults in a seeded order:
+analysts read samples under every watermark setting. Three users fill, read and truncate a second table, and one reader hops between the
+two. An operator splits, moves, drains, audits, adds columns, and adds and drops samples. A round has these faults in a seeded order:
 
 | fault | what happens |
 | --- | --- |
@@ -37,75 +40,118 @@ splits, moves, drains, audits, adds columns, and adds and drops samples. A round
 | old disk | One peer misses writes. The victim's folder is rolled back, and the peers that have those writes are paused. |
 | empty disk | Up to one folder a role is deleted. |
 | outages | All sample servers; all controllers; all nodes. |
+| from the second round on | A tablet server's folder is deleted as a move goes to four voters. All nodes are killed, and up to one folder a role is deleted. |
+
+The last fault rightly blocks a tablet that is being split at that instant, so the test suite, which runs one round, leaves it to
+`ForgetfulDisksTest`. No run met that instant.
 
 A fault lasts 0.5 to 4 s, and one in eight lasts 18 s, so that the controllers give the node up. The retention is 8 s, so
 that folds and shard switches happen meanwhile. The seed fixes choices, not timing.
 
-The first old-disk fault only replaced the folder. That can hardly show a loss, as two good peers outvote it.
+**The judge was tested too.** `EvidenceTest` has records with one fault each, and four bugs were planted in real clusters.
 
-**The judge was tested too.** `EvidenceTest` has twelve records with one fault each. Two bugs were also planted in real
-clusters, and each failed the first run. With increments sent without their condition, the checker named the lost
-updates. With restarted replicas voting at once, a controller halted during the old-disk fault.
+| planted bug | result |
+| --- | --- |
+| Increments are sent without their condition. | The checker named the lost updates. |
+| Restarted replicas vote at once. | A controller halted during the old-disk fault. That fault at first only replaced the folder, which two good peers outvote. |
+| A read does not wait for its connection's earlier watermark. | Caught in one round. |
+| The client sends a key that is still in flight. | **Missed** while the repeated writes were all given at once. Now they are given while a burst waits, and one round caught it. |
 
 ## The promises
 
-"Record" is `PromisesTest`. "Probe" is a statement sent from psycopg and compared with the interface; probes are not
-committed.
+"Record" is `PromisesTest`. A "probe" is a statement whose answer is compared with the documents or with the source; probes are not
+committed. All but those marked as the first check's ran on `b045ae6`.
 
 | promise | how it was checked |
 | --- | --- |
-| An acknowledged write survives, and each row is linearizable | Record: every write and read of a key must follow from the row before, in timestamp order and in real time. |
+| An acknowledged write survives, and each row is linearizable | Record: every write and read of a key must follow from the row before, in timestamp order and in real time. Probe: a `COPY` of a million rows and a `DELETE`, then at once a kill of everything and two folders deleted. |
 | No increment is lost or doubled; conditions hold | Record, with the counter that `RETURNING` gave. |
-| Any error but `40003` wrote nothing | Record: a refused write's tag never shows. Probes: duplicates, bad values, query strings, `ROLLBACK`. |
+| Any error but `40003` wrote nothing | Record: a refused write's tag never shows. Probes: duplicates, bad values, the last line of a long `COPY`, query strings, `BEGIN`. |
 | Timestamps rise for a key and for a connection | Record. |
+| The Java client applies a write at most once, and a key's writes in the order given; `erase` always applies | Record. |
 | A sample is exact at its watermark, and never partial | Record: each key of each listing. Audits during faults. `workload` and `check`. |
+| A refreshed panel equals a scan | Record. Probe: 23 panels over 30 steps of churn against the source, with extreme integers and numerics, dates BC, NULLs and moving windows; then 300 of them again by `read_at`, in random order. |
 | Estimates are scaled once | Record: a repeated panel equals the scaled listing at its watermark. Probes: joins, unions, windows, subqueries. |
-| Samples nest; `read_at` and `REPEATABLE READ` pin | Record. Probe: `read_at` after 113 s at the default retention. |
-| Watermarks never go back, across gateways and `TRUNCATE` | Record. |
+| What would mislead is refused | Probes: 18 queries. |
+| Samples nest; `read_at` and `REPEATABLE READ` pin | Record. First check: `read_at` after 113 s at the default retention. |
+| A table's watermarks never go back, across gateways and `TRUNCATE` | Record. |
+| One connection's watermarks never go back across tables | Record. Probe with a stuck table: `72000`, or under `mark` a warning after 1.0 s. |
 | `min_watermark` shows one's own write | Record. |
-| One notice a read; stale reads are refused or marked | Record, at limits of 0.5, 2 and 10 s. |
-| Ages are never understated, whatever a node's date | Record, against the test's monotonic clock. Also with libfaketime moving each node's date by an hour either way while it runs. |
+| One notice a read; stale reads are refused or marked | Record, at limits of 0.5, 2 and 10 s. Probe: `minitable_stale()` in a slow query. |
+| Ages are never understated, whatever a node's date | Record, against the test's monotonic clock. First check: libfaketime moved each node's date by an hour either way. |
 | Writes go on without sample servers or controllers | Record for the first; probes for both. |
-| An unreachable sample gives `57P03` within the limit | Probe: 2.7 to 2.9 s at a limit of 3 s. |
+| An unreachable sample gives `57P03` within the limit | Probe: 2.7 to 2.9 s at a limit of 3 s. So does an unknown table without controllers. |
 | `TRUNCATE` removes all earlier rows and no later one | Record, on the source and the sample. |
-| `ADD COLUMN` disturbs no sample, and a gateway that has not heard of it loses no value | Record; probe with a paused gateway. |
+| `ADD COLUMN` disturbs no sample | Record. First check: a paused gateway loses no value. |
 | Old and empty folders rejoin; no node halts | Record: after each fault the cluster must become whole and fresh unaided. |
-| The hash | Probe against the C library libxxhash: all 11 key types and two compound keys, at three rates. |
-| Names, settings, refusals and their SQLSTATEs | About 200 probes, line by line through the interface. |
-| `force_tablet` is refused with a leader, and rebuilds samples | Probe, with two of three folders deleted. |
-| `demo`, `cluster` and the README's example | Run as written, on other ports. |
+| One lost disk blocks nothing, during a move or after a kill of everything | Record: 12 faults of each kind. |
+| An old copy beside an emptied disk blocks, and does not lose in silence | Probe: the tablet was `unavailable` and answered nothing. |
+| `force_tablet` is refused with a leader, says what may be lost, and rebuilds samples | Probe, on that tablet. |
+| A copied folder cannot start as another node | Probe. |
+| No write fails in a rolling restart | Probe: four tablet servers and two controllers, under a counter. |
+| The hash | Probe against the C library libxxhash: 11 key types and two compound keys, at three rates. |
+| Names, settings and SQLSTATEs of the interface | Probes. |
+| The search for a pattern's words changes no match | Probe: 400 random patterns, on a column and on an expression. |
+| `demo` and `cluster` | Run as written, on other ports. |
 
 ## The runs
 
-| commit | runs | faults | row writes | of unknown outcome | sample reads | result |
+| commit | seeds | faults | row writes | of unknown outcome | sample reads | result |
 | --- | --- | --- | --- | --- | --- | --- |
-| Several, before the last fixes | 14, of seeds 1 to 11 | 201 | 907,983 | 22,180 | 33,964 | 9 passed. The other 5 are explained below. |
-| `7de9976` | seed 21 | 8 | 39,629 | 987 | 1,454 | Passed. |
-| `7de9976`, with false dates | seed 22 | none | | | | **Stalled**; see below. |
-| `8ac1664`, with two more fixes of the sample store | seeds 31 and 32 | 16 | 79,945 | 2,079 | 2,987 | Passed. |
-| `468d52b`, with the fixes for memory shortages | seed 41 | 24 | 157,103 | 3,724 | 4,411 | Passed. |
+| First check, several | 1 to 11, in 14 runs | 201 | 907,983 | 22,180 | 33,964 | 9 passed. The other 5 are explained below. |
+| First check, `7de9976` to `468d52b` | 21, 31, 32, 41 | 48 | 276,677 | 6,790 | 8,852 | Passed. Seed 22, with false dates, **stalled**. |
+| Just before `2bc0b1d` | 101, 102 | 56 | 362,737 | 8,175 | 12,177 | Passed. |
+| `4cecbba` | 105 | 28 | 49,342 | 1,580 | 5,145 | Passed. |
+| `4cecbba` | 106 | 6 | 66,498 | 2,116 | 7,564 | **A node never became healthy.** The history was not judged. |
+| `273bf7b` | 106, 201, 203 | 114 | 486,507 | 12,903 | 22,559 | Passed. |
+| `273bf7b` | 202 | 0 | | | | The test copied a folder before `SIGSTOP` had taken hold, and a file went. It now copies again. |
+| **`b045ae6`** | 202, 204, 205, 206 | 152 | 595,530 | 15,939 | 31,100 | **Passed.** |
 
-On `7de9976` the probes were repeated too, but for `force_tablet`, `demo` and the 113 s `read_at`. `workload` ran through
-pauses of all sample servers and of all controllers, a crash and an emptied disk, and `check` passed its 130,018 writes
-and 604 sample reads. A stopped cluster started again after a controller's folder was deleted, and after a tablet
-server's. A round takes about 65 s on a quiet machine, and took 200 s at a load average of 150.
+On `b045ae6`, all 1,450 comparisons of the probes agreed. `workload` ran at 4,000 mutations a second through a kill, a pause of both sample
+servers and two emptied disks. `check` passed its 780,047 writes and 3,765 watermarks, and the slowest write took 1.0 s.
 
-## What broke
-
-No lost write, wrong sample, falling watermark or understated age was seen.
+## What the second check found
 
 | break | how it showed | outcome |
 | --- | --- | --- |
-| One emptied disk blocked a tablet for good, and its table's watermark with it. It was shown as `moving`, with a leader. | Seed 3. A move had removed the old voter after the other had already died, so the removal could never commit. | `3f765ef` shrinks the window from 600 ms to one round trip, and `7168e1f` shows the tablet as `unavailable`. |
-| One lost disk blocked a tablet that had been made while another of its servers was paused. | Seed 3 again, on a later commit: once in about 28 rounds. The paused server heard of the group from a peer, so it counted as restarted, and waited for the lost identity. | Fixed later; see [one-lost-disk.md](one-lost-disk.md). |
-| A fold advances by one microsecond a transaction while five or more generations overlap in time, as they could behind a lagging tablet. | Reading `Band.nextStep`, then a probe of the store alone. A fold of 400 µs took 27 ms with four such generations and 10 s with five. The row count stayed right. | Introduced by `468d52b`, and fixed after the last run of this check: a step now takes in all the generations that it cannot avoid. `LargeFoldTest` has the case. |
-| A statement that met a `TRUNCATE` from another gateway failed with `42P01`. | All of the first three runs. A listing met its tablets after the point of retry, and a statement was retried only once. | Fixed **by the checker**, with a test, in `3659f23`. |
-| `SELECT pg_typeof(count(*)) FROM t` gave a row for each row of `t`. | Probe. | Fixed in `ebf26c6`. |
-| `HAVING count(*) > (SELECT 1)` was answered from a sample. | Probe. | Now refused. |
+| A move could commit a write that only the leader had, after the new voter went back to an old disk. | On paper, then a directed test. | Fixed **by the checker** in `cbee992`; see [one-lost-disk.md](one-lost-disk.md#two-holes-that-the-independent-check-found), which also has what remains. |
+| Two lives could share the number 1, so an old copy passed for current beside an emptied disk. | The same. | The same. |
+| `minitable_stale()` was false in an answer whose notice said 5,470 ms and stale. Tools that hide notices saw a fresh answer. | Probe, with a slow join on the gateway. The functions are filled in before that step. | Such a query is now refused with `72000`. `minitable_age_ms()` is still the age before the step, as the manual now says. |
+| A tablet server never became healthy again. | Seed 106. It was paused while a tablet was made and truncated. A late append then made a blank replica, whose only contact had gone back to a disk without the tombstone. The controllers cannot delete a replica of no known table. | Fixed **by the checker** in `273bf7b`: such a replica is forgotten after 10 s, as a restart would forget it. |
+| The Java client's manual named `erase(key)`, which `Table` lacked. | A compiler error. | Added **by the checker**. |
+| While `cluster start` waits for nodes to catch up, for at most a minute, the death of any node makes it kill all that it launched, though they serve. | An earlier run of `workload` had no writes for 13 s after one kill. A failed failover was the wrong guess: a second run showed three servers dead. | **Not changed.** It concerns only local clusters, and `check` passed the first of those runs. |
 
-One run, of seed 7, ended in a failure that was not the product's: the shell that had launched it exited, which ended the
-three nodes that were paused just then. Two `sleep` processes, one of them stopped, showed the same. The seed was run
-again.
+### The review
+
+- **Four voters.** With the absent fifth, MicroRaft's quorums for commits, reads and elections are all three of the four. Without it,
+  two tests fail.
+- **The bookmark.** No execution was found against it. A file that is missing, or another run's, only makes a replica wait. That covers
+  new containers, and two that share `/dev/shm` and a path.
+- **Read with no finding:** the client's window of requests, the sorted runs into RocksDB, the sample store's failed writes, cells on the
+  heap and second table of changes, and the clock's leap.
+- **Changed fault tests.** No limit, timing, workload or seed was loosened, but two assertions were. `OneLostDiskTest` covers more victims
+  and instants than the test that it replaced, but no longer required a leader within 5 s and unaided. The replication simulation had
+  begun to remove blank replicas by itself, which hid the very kind that seed 106 met. Both are as strict as before again, and pass.
+- `ForgetfulDisksTest` once lost writes to their timeout on two cores. Its limits stand, but `bin/test` now runs nodes without the
+  optimizing compiler on small machines. That is a change of the test's surroundings, and no fix of the product.
+
+## What the first check found
+
+It saw no lost write, wrong sample, falling watermark or understated age.
+
+| break | how it showed | what became of it |
+| --- | --- | --- |
+| One emptied disk blocked a tablet for good, and its table's watermark with it. | Seed 3. A move had removed the old voter after the other had already died. | `3f765ef` shrank the window from 600 ms to one round trip. That was not enough: seed 1 met it again on `468d52b`. Moves now [pass through four voters](one-lost-disk.md). |
+| One lost disk blocked a tablet that had been made while another of its servers was paused. | Seed 3 again, once in about 28 rounds. The paused server counted as restarted, and waited for the lost identity. | [Fixed](one-lost-disk.md#groups-younger-than-the-process). |
+| A fold advanced by one microsecond a transaction while five or more generations overlapped. | Reading, then a probe: a fold of 400 µs took 27 ms with four and 10 s with five. | Fixed. `LargeFoldTest` has the case. |
+| A statement that met a `TRUNCATE` from another gateway failed with `42P01`. | All of the first three runs. | Fixed **by the checker** in `3659f23`. |
+| `SELECT pg_typeof(count(*)) FROM t` gave a row for each row of `t`. | Probe. | Fixed in `ebf26c6`. |
+| `HAVING count(*) > (SELECT 1)` was answered from a sample. | Probe. | Refused. |
+| Watermarks rose only within a table. | Reading. | They now also [rise across tables on one connection](watermarks-across-tables.md). Across connections they still do not. |
+| Without controllers, a table that a gateway had not heard of gave `42P01`. | Probe. | It gives `57P03`. |
+| A pinned block or `read_at` that reaches back over a `TRUNCATE` gets `72000`. | Probe. | Unchanged. |
+
+One run, of seed 7, failed because the shell that had launched it exited, which ended the three nodes that were paused just then.
 
 **One stall is unexplained.** Of two runs under libfaketime, seed 8 passed. In seed 22, before the first fault, new
 replicas stopped fetching snapshots for ten minutes, and two writes reached the 5 minute `statement_timeout`. No answer
@@ -118,32 +164,14 @@ and queries, and drained a server by six snapshots. There were three kinds: Duck
 10 s, taken to be its periodic statistics and log flush), and the JDK's idle pool threads (30 and 60 s). Idle threads are woken by new
 work. The run had no write stall in RocksDB, and the stall was not reproduced, so libfaketime remains the suspect and no more.
 
-## What differed from the interface
-
-- **Watermarks are monotonic for each table.** The interface's sentence can be read as covering all tables. They have since been made
-  [monotonic across tables on one connection](watermarks-across-tables.md).
-- **A read before a `TRUNCATE` cannot be repeated.** A pinned block or `read_at` that reaches back over one gets `72000`.
-- With the controllers down, a gateway said `42P01` for a table that it has not heard of, though it cannot know. It has since
-  been changed to `57P03`.
-
 ## What was not checked
 
 - Network partitions, other than paused processes, and power loss. `kill -9` keeps unsynced writes, so a missing fsync
-  would pass here. Only the simulator covers those.
-- Several machines, TLS and users, `import`, the console and Grafana.
-- Size and speed. The record has 1,000 keys, and the machine's load average was 45 to 270 on 32 cores.
-- A sample server that is short of memory. The record does not provoke that, so those paths of `468d52b` were only read.
-- Intervals' coverage, overload (`53000`), and `COPY` under faults.
+  would pass here.
+- False dates, in the second check. The clock's leap needs half a million requests without controllers, and was only read.
+- Several machines, real containers, TLS and users, `import`, the console, BI tools, and forcing the controllers.
+- Agreement with PostgreSQL, intervals' coverage, overload (`53000`), full or corrupt disks, and `COPY` under faults.
+- Size and speed. The record has 1,000 keys, and the machine's load average was 30 to 270 on 32 cores.
+- A sample server that is short of memory. The record does not provoke that, so those paths were only read.
 - A write of unknown outcome that no read shows may explain any later step that it could have caused, even twice. So on
   such a key one lost row could pass for that write's delete.
-
-## The two-voter window was met again
-
-In the test suite on `468d52b`, seed 1 failed: a node never became healthy again. A balancing move had taken tablet 6 to the voters
-`[tablet-1, tablet-3]` and the learner `tablet-4`, in the same instant in which `tablet-3` was killed and its disk emptied. The group
-never changed again, and the shards that it feeds were never completed. The run ended before its history was judged.
-
-So narrowing the window to one round trip was not enough, and `PromisesTest` could fail on it. The test was left as it was. The cure seemed to be to go
-on without an operator when a new identity answers at the lost voter's address: whatever two voters committed is on the survivor, and
-whatever was committed after a promotion is on the survivor or the learner. That was not built: moves no longer pass through two voters.
-[one-lost-disk.md](one-lost-disk.md) has that, and the cure for a founder that missed the making.

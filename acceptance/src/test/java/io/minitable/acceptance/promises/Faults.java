@@ -123,19 +123,22 @@ record Faults(TestCluster cluster, Evidence evidence, Random random, Path copies
     }
 
     /** Keeps each folder as a crash would have left it, to be put back later. */
-    void copyDisks() throws IOException {
+    void copyDisks() {
         for (LocalNode node : cluster.local().nodes()) {
             copyDisk(node);
         }
     }
 
-    private void copyDisk(LocalNode node) throws IOException {
+    /** A signal takes a moment to stop every thread, so the first copy may still see a file go. */
+    private void copyDisk(LocalNode node) {
         Path copy = copies.resolve(node.name());
-        if (Files.exists(copy)) {
-            TestCluster.deleteTree(copy);
-        }
         cluster.pause(node);
-        TestCluster.copyTree(node.dataDir(), copy);
+        patiently("a whole copy").pollDelay(Duration.ZERO).untilAsserted(() -> {
+            if (Files.exists(copy)) {
+                TestCluster.deleteTree(copy);
+            }
+            TestCluster.copyTree(node.dataDir(), copy);
+        });
         cluster.resume(node);
     }
 
