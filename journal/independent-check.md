@@ -91,7 +91,7 @@ committed. All but those marked as the first check's ran on `b045ae6`.
 | No write fails in a rolling restart | Probe: four tablet servers and two controllers, under a counter. |
 | The hash | Probe against the C library libxxhash: 11 key types and two compound keys, at three rates. |
 | Names, settings and SQLSTATEs of the interface | Probes. |
-| The search for a pattern's words changes no match | Probe: 400 random patterns, on a column and on an expression. |
+| The search for a pattern's words changes no match | Probe: the 260 or so of 400 random patterns that were not refused, on a column and on an expression. |
 | `demo` and `cluster` | Run as written, on other ports. |
 
 ## The runs
