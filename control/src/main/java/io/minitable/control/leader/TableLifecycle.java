@@ -78,13 +78,17 @@ final class TableLifecycle {
         }
     }
 
+    /** Whether too few founders are left to elect a leader, or one that is left may not vote without a lost one. */
     private boolean waitsForALostFounder(TabletDescriptor tablet) {
         List<Long> founders = NodeTracker.ids(tablet.getVotersList());
-        return founders.stream().anyMatch(id -> nodes.liveness(id) == Liveness.GONE)
-                && founders.stream()
-                        .filter(nodes::isUp)
-                        .flatMap(id -> tablets.replica(id, tablet.getTabletId()).stream())
-                        .anyMatch(replica -> replica.getCondition() == ReplicaCondition.REPLICA_REJOINING);
+        long lost = founders.stream()
+                .filter(id -> nodes.liveness(id) == Liveness.GONE)
+                .count();
+        boolean anyRejoining = founders.stream()
+                .filter(nodes::isUp)
+                .flatMap(id -> tablets.replica(id, tablet.getTabletId()).stream())
+                .anyMatch(replica -> replica.getCondition() == ReplicaCondition.REPLICA_REJOINING);
+        return 2 * lost >= founders.size() || (lost > 0 && anyRejoining);
     }
 
     /** No client learns of a tablet before it has started, so an empty one with a new id can take its place. */

@@ -16,6 +16,7 @@ import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,12 +168,25 @@ class SourceScenarioTest {
 
     @Test
     void aTabletThatNeverStartedIsMadeAgainIfItsFoundersRestartAndOneIsLost() {
+        assertMadeAgainAfter(founders -> {
+            cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::kill);
+            founders.getFirst().wipe();
+        });
+    }
+
+    @Test
+    void aTabletThatNeverStartedIsMadeAgainIfMostOfItsFoundersAreLost() {
+        assertMadeAgainAfter(founders -> founders.subList(0, 2).forEach(SimulatedNode::wipe));
+    }
+
+    private void assertMadeAgainAfter(Consumer<List<SimulatedNode>> faultOfFounders) {
         world.network().hold(packet -> packet.method().equals(TabletAdminMethods.CREATE));
         var _ = cluster.control().createTable("other", Workload.SCHEMA, List.of(), List.of());
         cluster.await("the table", () -> cluster.tablets().size() == 2);
         TabletRoute stillborn = route("other");
-        cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::kill);
-        cluster.node(stillborn.getReplicas(0).getName()).wipe();
+        faultOfFounders.accept(stillborn.getReplicasList().stream()
+                .map(founder -> cluster.node(founder.getName()))
+                .toList());
         cluster.heal();
         cluster.await("the new tablet", () -> Simulation.isWhole(cluster));
         assertThat(route("other").getTabletId()).isNotEqualTo(stillborn.getTabletId());
