@@ -1,11 +1,15 @@
 # The independent check
 
-The check was made twice, each time by a model that had written none of the product. It read the design, the interface, the README and
+The check was made in full twice, each time by a model that had written none of the product. It read the design, the interface, the README and
 `docs/`, listed what they promise, and tested that on real local clusters. The second check also reviewed what had changed since
-`55dacbb`. Fixes marked **by the checker** have tests, but nobody else has reviewed them.
+`55dacbb`. A third, short check ran the record on `6d88041`, which passed, and reviewed four commits.
+Fixes marked **by the checker** have tests, but only `cbee992` and `273bf7b` have been reviewed by another model.
 
 **On `b045ae6`, no promise was seen to break**, in 152 faults, 595,530 row writes and 31,100 sample reads. Before that the second check
-found two ways to lose a write, a stale answer that passed for fresh, and a node that never became healthy. All four are fixed.
+found two ways to lose a write, a stale answer that passed for fresh, and a node that never became healthy. All four have fixes.
+
+**The third check found that one of those fixes is incomplete.** On `6d88041`, a directed simulation
+[still loses a write](#what-the-third-check-found) to an old disk, a second restart and an emptied disk during one move.
 
 ## The problem
 
@@ -106,16 +110,43 @@ committed. All but those marked as the first check's ran on `b045ae6`.
 | `273bf7b` | 106, 201, 203 | 114 | 486,507 | 12,903 | 22,559 | Passed. |
 | `273bf7b` | 202 | 0 | | | | The test copied a folder before `SIGSTOP` had taken hold, and a file went. It now copies again. |
 | **`b045ae6`** | 202, 204, 205, 206 | 152 | 595,530 | 15,939 | 31,100 | **Passed.** |
+| **`6d88041`** | 301, 302 | 36 | 129,401 | 3,289 | 4,945 | **Passed**, in two rounds each. No probes were run. |
 
 On `b045ae6`, all 1,450 comparisons of the probes agreed. `workload` ran at 4,000 mutations a second through a kill, a pause of both sample
 servers and two emptied disks. `check` passed its 780,047 writes and 3,765 watermarks, and the slowest write took 1.0 s.
+
+## What the third check found
+
+**A move can still commit a write on a forgotten acknowledgement.** `cbee992` removes the old voter only once the new one has applied
+its promotion. But the leader also takes that figure from an inquiry, which a replica sends before it has joined.
+
+1. The new voter acknowledges a write that the two other followers lack. From then on it hears nothing from the leader.
+2. It goes back to a learner's disk, and joins without the leader.
+3. It is killed and restarted, fetches the promotion from the others, and reports it in an inquiry.
+4. The leader removes the old voter, and commits the write, which only it has.
+5. The leader's disk is emptied. The new voter is vouched for, and the three go on without the write.
+
+Steps 1 to 4 must fit within 600 ms of the leader's ticks. The hole was found on paper. A directed simulation then committed the write
+and diverged at three of five timings. No random run has met it.
+
+A fix was tried: a member stops counting as acknowledging when it sends an inquiry that announces a life. With that, none of the five
+timings committed the write, and the replication module's tests passed. **`6d88041` does not have this fix.**
+
+The rest was only read.
+
+| commit | finding |
+| --- | --- |
+| `6d88041` | No fault. `locate` withholds a tablet until it has started, and the controllers' state machine refuses to remake one that has. A remake needs as many usable servers as there are to be replicas; with fewer, the tablet goes on waiting. The refactored test has the same faults, order and assertions as before. |
+| `55cd500` | No fault. The short path needs exactly the segment's range and start, and the cached window is dropped before it. No reader of the frontiers needs equal neighbours to be joined. |
+| `cbee992`, the numbers of lives | No new fault. |
+| `273bf7b` | No lost write and no block. A blank replica has promised nothing, and its log, with its term and the lives that it witnessed, is kept. A first life that is forgotten and invited again can take the number 2, which is another way into the [second known remainder](one-lost-disk.md#two-holes-that-the-independent-check-found). |
 
 ## What the second check found
 
 | break | how it showed | outcome |
 | --- | --- | --- |
-| A move could commit a write that only the leader had, after the new voter went back to an old disk. | On paper, then a directed test. | Fixed **by the checker** in `cbee992`; see [one-lost-disk.md](one-lost-disk.md#two-holes-that-the-independent-check-found), which also has what remains. |
-| Two lives could share the number 1, so an old copy passed for current beside an emptied disk. | The same. | The same. |
+| A move could commit a write that only the leader had, after the new voter went back to an old disk. | On paper, then a directed test. | Fixed **by the checker** in `cbee992`; see [one-lost-disk.md](one-lost-disk.md#two-holes-that-the-independent-check-found), which also has what remains. The third check [found a further way](#what-the-third-check-found). |
+| Two lives could share the number 1, so an old copy passed for current beside an emptied disk. | The same. | Fixed in the same commit. |
 | `minitable_stale()` was false in an answer whose notice said 5,470 ms and stale. Tools that hide notices saw a fresh answer. | Probe, with a slow join on the gateway. The functions are filled in before that step. | Such a query is now refused with `72000`. `minitable_age_ms()` is still the age before the step, as the manual now says. |
 | A tablet server never became healthy again. | Seed 106. It was paused while a tablet was made and truncated. A late append then made a blank replica, whose only contact had gone back to a disk without the tombstone. The controllers cannot delete a replica of no known table. | Fixed **by the checker** in `273bf7b`: such a replica is forgotten after 10 s, as a restart would forget it. |
 | The Java client's manual named `erase(key)`, which `Table` lacked. | A compiler error. | Added **by the checker**. |
