@@ -67,6 +67,11 @@ vouched for.
 
 After these, seeds 2,000 to 7,999 passed on `83dd0a3`, and 0 to 1,999 on `3566dfa`.
 
+On `b045ae6`, 6 of 10,008 seeds left a new tablet `starting` for ever. We suspected the two latest fixes to rejoining, and they were
+innocent. In the three logs that we read, late messages had registered two dead identities again just before a table was placed on them. The one
+living founder was in its first life and waited for nobody, so the rule for making a tablet again did not see it. The controllers now
+also do that when most founders are gone (`6d88041`). A late heartbeat can still bring a dead identity back for a moment.
+
 Each new rule was then broken on purpose, for 500 seeds of the replication simulation.
 
 | bug | seeds that diverged |
@@ -79,7 +84,7 @@ Each new rule was then broken on purpose, for 500 seeds of the replication simul
 ## Two holes that the independent check found
 
 Both were found on paper, and neither by any random seed. Each has a test in `DisksThatForgetTest` that failed before its fix. The
-checker wrote the fixes, and nobody else has reviewed them.
+checker wrote the fixes, and `independent-check.md` has their review.
 
 | hole | fix |
 | --- | --- |
