@@ -160,6 +160,34 @@ class DisksThatForgetTest {
         assertThat(write).as("a write that only the leader has").isNotCompleted();
     }
 
+    /** A second restart lets the new voter fetch its promotion from the others, and say so in an inquiry. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 200, 280})
+    void norOnceThatVoterHasRestartedAgain(int millisBeforeTheKill) {
+        TestNode spare = groups.nodes.get(3);
+        groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        holdAppends(spare, entry -> entry.getMembers().getVotersCount() == 4);
+        first.group(GROUP).setVoters(TestGroups.refs(List.of(first, second, spare)));
+        assertThat(world.runUntil(() -> world.network().heldCount() > 0, TestGroups.PATIENCE))
+                .isTrue();
+        TestNode.Backup asLearner = spare.backUp();
+        CompletableFuture<Long> write = groups.propose(first, GROUP);
+        world.runFor(Duration.ofMillis(10));
+        world.network().cutOneWay(first.self.getAddress(), spare.self.getAddress());
+        spare.restore(asLearner);
+        world.runFor(Duration.ofMillis(30));
+        assertThat(spare.count("joined_as_learner")).isEqualTo(1);
+
+        world.network().release();
+        holdAppends(spare, entry -> !entry.hasMembers());
+        world.runFor(Duration.ofMillis(millisBeforeTheKill));
+        spare.kill();
+        spare.start();
+        world.runFor(Duration.ofMillis(900));
+        assertThat(write).as("a write that only the leader has").isNotCompleted();
+    }
+
     @Test
     void aLateAppendLeavesNoReplicaOfAGroupThatItsSenderHasForgotten() {
         TestNode.Backup beforeTheGroup = first.backUp();

@@ -316,6 +316,9 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         if (message.hasInquiry()) {
             if (office != null) {
                 office.leadership().heard(sender.getId(), message.getInquiry().getAppliedIndex());
+                if (message.getInquiry().getLife() > 0) {
+                    office.leadership().restarted(sender.getId());
+                }
             }
             CatchUp.report(surroundings, log, sender, message.getInquiry(), snapshotIndex());
             return;
