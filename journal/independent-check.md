@@ -9,7 +9,8 @@ Fixes marked **by the checker** have tests, but only `cbee992` and `273bf7b` hav
 found two ways to lose a write, a stale answer that passed for fresh, and a node that never became healthy. All four have fixes.
 
 **The third check found that one of those fixes is incomplete.** On `6d88041`, a directed simulation
-[still loses a write](#what-the-third-check-found) to an old disk, a second restart and an emptied disk during one move.
+[still lost a write](#what-the-third-check-found) to an old disk, a second restart and an emptied disk during one move. `41e3ce1` has
+that checker's fix. After it, the record was run only as part of the test suite.
 
 ## The problem
 
@@ -117,8 +118,8 @@ servers and two emptied disks. `check` passed its 780,047 writes and 3,765 water
 
 ## What the third check found
 
-**A move can still commit a write on a forgotten acknowledgement.** `cbee992` removes the old voter only once the new one has applied
-its promotion. But the leader also takes that figure from an inquiry, which a replica sends before it has joined.
+**A move could still commit a write on a forgotten acknowledgement.** `cbee992` removes the old voter only once the new one has applied
+its promotion. But the leader also took that figure from an inquiry, which a replica sends before it has joined.
 
 1. The new voter acknowledges a write that the two other followers lack. From then on it hears nothing from the leader.
 2. It goes back to a learner's disk, and joins without the leader.
@@ -129,8 +130,8 @@ its promotion. But the leader also takes that figure from an inquiry, which a re
 Steps 1 to 4 must fit within 600 ms of the leader's ticks. The hole was found on paper. A directed simulation then committed the write
 and diverged at three of five timings. No random run has met it.
 
-A fix was tried: a member stops counting as acknowledging when it sends an inquiry that announces a life. With that, none of the five
-timings committed the write, and the replication module's tests passed. **`6d88041` does not have this fix.**
+The fix is **by the checker**, in `41e3ce1`: a member stops counting as acknowledging when it sends an inquiry that announces a life. With that, none of the five
+timings committed the write, and its test fails without it.
 
 The rest was only read.
 

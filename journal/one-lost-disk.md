@@ -88,9 +88,12 @@ checker wrote the fixes, and `independent-check.md` has their review.
 
 | hole | fix |
 | --- | --- |
-| The argument for learners holds among four voters, and ends there. A new voter acknowledges a write, goes back to a learner's disk, and joins without the leader. The leader then removes the old voter, and among the three that remain the forgotten acknowledgement commits the write, which only the leader has. It needs the restart to fit within 600 ms of the leader's ticks. | A voter is removed only once the rest have applied the promotion. From then on, a new life learns of the promotion and waits for everyone. |
+| The argument for learners holds among four voters, and ends there. A new voter acknowledges a write, goes back to a learner's disk, and joins without the leader. The leader then removes the old voter, and among the three that remain the forgotten acknowledgement commits the write, which only the leader has. It needs the restart to fit within 600 ms of the leader's ticks. | A voter is removed only once the rest have applied the promotion. From then on, a new life learns of the promotion and waits for everyone. A later review found that a further life could report the promotion before it had joined, so a member that announces a life now stops counting as acknowledging. |
 | A first life joins without witnesses, as life 1. A disk from before the group existed also called itself life 1. A copy from the end of the real first life then passed for current beside an emptied disk, and the group diverged. | Any life but a first one starts at 2. |
 
 Two remainders are known. An acknowledgement does not name its life, so one that the network held until after the next life had applied the
 promotion would still count. And a replica that learns only after it was made that its life is the first keeps the number 2, without
 witnesses. The second matters only if two disks forget at once.
+
+Two of these holes and the first remainder have one root: the leader keeps an acknowledgement after the life that gave it has ended. Each fix
+closed one path to that. Naming the life in every acknowledgement would close them all, and is **not built**.
