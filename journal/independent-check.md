@@ -10,7 +10,7 @@ found two ways to lose a write, a stale answer that passed for fresh, and a node
 
 **The third check found that one of those fixes is incomplete.** On `6d88041`, a directed simulation
 [still lost a write](#what-the-third-check-found) to an old disk, a second restart and an emptied disk during one move. `41e3ce1` has
-that checker's fix. After it, the record was run only as part of the test suite.
+that checker's fix. The record then passed on it, in the test suite and for two rounds each of seeds 401 and 402.
 
 ## The problem
 
