@@ -140,12 +140,7 @@ class DisksThatForgetTest {
     @Test
     void aMoveCommitsNothingOnTheWordOfANewVoterThatHasSinceForgotten() {
         TestNode spare = groups.nodes.get(3);
-        groups.found(GROUP, 3);
-        groups.awaitSettled(GROUP);
-        holdAppends(spare, entry -> entry.getMembers().getVotersCount() == 4);
-        first.group(GROUP).setVoters(TestGroups.refs(List.of(first, second, spare)));
-        assertThat(world.runUntil(() -> world.network().heldCount() > 0, TestGroups.PATIENCE))
-                .isTrue();
+        moveUntilThePromotionIsHeld(spare);
         TestNode.Backup asLearner = spare.backUp();
         CompletableFuture<Long> write = groups.propose(first, GROUP);
         world.runFor(Duration.ofMillis(50));
@@ -165,12 +160,7 @@ class DisksThatForgetTest {
     @ValueSource(ints = {20, 200, 280})
     void norOnceThatVoterHasRestartedAgain(int millisBeforeTheKill) {
         TestNode spare = groups.nodes.get(3);
-        groups.found(GROUP, 3);
-        groups.awaitSettled(GROUP);
-        holdAppends(spare, entry -> entry.getMembers().getVotersCount() == 4);
-        first.group(GROUP).setVoters(TestGroups.refs(List.of(first, second, spare)));
-        assertThat(world.runUntil(() -> world.network().heldCount() > 0, TestGroups.PATIENCE))
-                .isTrue();
+        moveUntilThePromotionIsHeld(spare);
         TestNode.Backup asLearner = spare.backUp();
         CompletableFuture<Long> write = groups.propose(first, GROUP);
         world.runFor(Duration.ofMillis(10));
@@ -202,6 +192,16 @@ class DisksThatForgetTest {
         third.process.resume();
         groups.await("a blank replica", () -> third.host.group(GROUP).isPresent());
         groups.await("it to go", () -> third.host.groups().isEmpty());
+    }
+
+    /** Founds the group and starts a move to the spare node. The other followers do not hear of its promotion. */
+    private void moveUntilThePromotionIsHeld(TestNode spare) {
+        groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        holdAppends(spare, entry -> entry.getMembers().getVotersCount() == 4);
+        first.group(GROUP).setVoters(TestGroups.refs(List.of(first, second, spare)));
+        assertThat(world.runUntil(() -> world.network().heldCount() > 0, TestGroups.PATIENCE))
+                .isTrue();
     }
 
     /** Holds the leader's appends with such an entry, except those to one node. */
