@@ -12,6 +12,7 @@
   <artifactId>minitable-rpc</artifactId>
   <description>Event loops, calls between nodes, and what a role knows of its cluster</description>
 
+  <!-- These are the Java client's too. It logs through System.Logger, so that a program needs no logging library. -->
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
@@ -32,10 +33,6 @@
     <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
 </project>

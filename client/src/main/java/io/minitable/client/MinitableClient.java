@@ -11,12 +11,12 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.rpc.net.Address;
 import io.minitable.rpc.net.ProcessEnvironment;
+import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.LoggerFactory;
 
 /**
  * A connection to a cluster. Share one among threads: their writes then share requests. A write that is given after
@@ -63,7 +63,7 @@ public final class MinitableClient implements AutoCloseable {
                         Map.of(ProcessEnvironment.CERTIFICATES_SETTING, Objects.toString(options.certificates(), ""))),
                 new CompositeMeterRegistry(),
                 (reason, cause) ->
-                        LoggerFactory.getLogger(MinitableClient.class).error(reason, cause));
+                        System.getLogger(MinitableClient.class.getName()).log(Level.ERROR, reason, cause));
         return new MinitableClient(environment, controllerAddresses, options, environment::close);
     }
 

@@ -1,10 +1,10 @@
 package io.minitable.simulation;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Micros;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
+import io.minitable.rpc.AbstractEnvironment;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -22,16 +22,12 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a node, from its start to its crash. All its loops and workers share the world's thread. */
-public final class VirtualProcess implements Environment, Loop {
+public final class VirtualProcess extends AbstractEnvironment implements Loop {
     /** The true date when every world begins. */
     public static final long EPOCH_MICROS = Micros.of(Instant.parse("2027-01-01T00:00:00Z"));
 
     private final World world;
-    private final NodeRef self;
-    private final Settings settings;
-    private final RandomGenerator random;
     private final VirtualRpc rpc;
-    private final MeterRegistry meters = new SimpleMeterRegistry();
     private final long monotonicOffsetNanos;
     private final Queue<Runnable> heldByPause = new ArrayDeque<>();
     private BiConsumer<String, Throwable> onHalt;
@@ -43,10 +39,8 @@ public final class VirtualProcess implements Environment, Loop {
     private boolean alive = true;
 
     VirtualProcess(World world, NodeRef self, Settings settings, RandomGenerator random) {
+        super(self, settings, new SimpleMeterRegistry(), random);
         this.world = world;
-        this.self = self;
-        this.settings = settings;
-        this.random = random;
         this.rpc = new VirtualRpc(this, world.network());
         this.monotonicOffsetNanos = random.nextLong(-(1L << 50), 1L << 50);
         this.onHalt = (reason, cause) -> world.fail(self.getName() + " halted: " + reason, cause);
@@ -160,11 +154,6 @@ public final class VirtualProcess implements Environment, Loop {
     }
 
     @Override
-    public NodeRef self() {
-        return self;
-    }
-
-    @Override
     public Loop loop() {
         return this;
     }
@@ -172,21 +161,6 @@ public final class VirtualProcess implements Environment, Loop {
     @Override
     public Rpc rpc() {
         return rpc;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return random;
-    }
-
-    @Override
-    public MeterRegistry meters() {
-        return meters;
-    }
-
-    @Override
-    public Settings settings() {
-        return settings;
     }
 
     private static final class VirtualTimer implements Timer, Runnable {
@@ -221,8 +195,8 @@ public final class VirtualProcess implements Environment, Loop {
         @Override
         public <T> CompletableFuture<T> call(Callable<T> task) {
             long waitNanos = ordered ? Math.max(0, busyUntilNanos - world.nowNanos()) : 0;
-            long startNanos = waitNanos + random.nextLong(maxWorkNanos / 2 + 1);
-            long endNanos = startNanos + random.nextLong(maxWorkNanos / 2 + 1);
+            long startNanos = waitNanos + random().nextLong(maxWorkNanos / 2 + 1);
+            long endNanos = startNanos + random().nextLong(maxWorkNanos / 2 + 1);
             busyUntilNanos = world.nowNanos() + endNanos;
             CompletableFuture<T> outcome = new CompletableFuture<>();
             CompletableFuture<T> result = new CompletableFuture<>();

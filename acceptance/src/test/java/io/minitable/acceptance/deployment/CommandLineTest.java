@@ -99,10 +99,14 @@ class CommandLineTest {
     @Test
     void aLocalClusterWithCertificatesTakesNoPlainConnection() throws Exception {
         run(0, "certs --dir certs");
-        run(
-                0,
-                "cluster start --dir c --tablet-servers 1 --sample-servers 1 --certs certs --base-port "
-                        + ports.first());
+        String start = "cluster start --dir c --tablet-servers 1 --sample-servers 1 --certs certs --base-port "
+                + ports.first();
+        assertThat(run(1, start)).contains("its admin has none", "gateway.admin_password_file");
+        Path password = Files.writeString(folder.resolve("password"), "\n");
+        assertThat(run(1, start + " --set gateway.admin_password_file=" + password))
+                .contains("is empty");
+        Files.writeString(password, "sesame\n");
+        run(0, start + " --set gateway.admin_password_file=" + password);
 
         assertThat(nodes()).allMatch(node -> node.get("healthy").asBoolean());
         String url = "jdbc:postgresql://127.0.0.1:" + ports.first() + "/minitable?sslmode=disable";

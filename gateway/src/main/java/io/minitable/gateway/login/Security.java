@@ -24,6 +24,11 @@ public record Security(@Nullable SslContext tls, @Nullable ScramVerifier adminPa
             throw SqlState.CONFIGURATION_ERROR.error(
                     "a gateway that listens beyond loopback needs certificates", "Make them with: minitable certs");
         }
+        if (credentials.isPresent() && passwordFile.isEmpty()) {
+            throw SqlState.CONFIGURATION_ERROR.error(
+                    "a gateway with certificates lets nobody in without a password, and its admin has none",
+                    "Put one in a file, and pass --set gateway.admin_password_file=FILE.");
+        }
         return new Security(
                 credentials.map(Credentials::forPublicServer).orElse(null),
                 passwordFile.isEmpty() ? null : readPassword(Path.of(passwordFile)));
@@ -31,7 +36,11 @@ public record Security(@Nullable SslContext tls, @Nullable ScramVerifier adminPa
 
     private static ScramVerifier readPassword(Path file) {
         try {
-            return ScramVerifier.forPassword(Files.readString(file).strip());
+            String password = Files.readString(file).strip();
+            if (password.isEmpty()) {
+                throw SqlState.CONFIGURATION_ERROR.error("the admin's password file " + file + " is empty");
+            }
+            return ScramVerifier.forPassword(password);
         } catch (IOException unreadable) {
             throw SqlState.CONFIGURATION_ERROR.error("cannot read gateway.admin_password_file: " + unreadable);
         }

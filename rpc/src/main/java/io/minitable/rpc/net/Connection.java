@@ -8,20 +8,19 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What both ends of a connection share: frames in, and frames out gathered over a turn. On the I/O loop only. */
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Past this many unsent bytes, a caller is refused and a server stops reading. */
     static final int MAX_UNSENT_BYTES = 16 * 1024 * 1024;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final System.Logger LOG = System.getLogger(Connection.class.getName());
     private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(5);
     private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
     private static final int BUFFER_BYTES = 16 * 1024;
@@ -108,7 +107,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 ? "it does not use TLS, so it needs the cluster's certificates"
                 : String.valueOf(cause.getMessage());
         if (!(cause instanceof IOException) && !closed && isWarningDue()) {
-            LOG.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), reason);
+            LOG.log(
+                    Level.WARNING,
+                    "Closing the connection with " + context.channel().remoteAddress() + ": " + reason);
         }
         close(reason);
     }

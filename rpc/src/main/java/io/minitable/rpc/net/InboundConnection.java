@@ -8,15 +8,14 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The answering end of a connection. */
 final class InboundConnection extends Connection {
-    private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+    private static final System.Logger LOG = System.getLogger(InboundConnection.class.getName());
 
     private final Map<Integer, Service<?, ?>> services;
     private final ThreadLoop ioLoop;
@@ -70,7 +69,7 @@ final class InboundConnection extends Connection {
                 throw fatal;
             });
         } else if (error.is(SqlState.INTERNAL_ERROR)) {
-            LOG.error("{} failed", method.name(), error);
+            LOG.log(Level.ERROR, method.name() + " failed", error);
         }
         answer(Frame.FAILURE, callId, Messages.of(error));
     }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.Micros;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
+import io.minitable.rpc.AbstractEnvironment;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Rpc;
@@ -28,17 +29,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.random.RandomGenerator;
 
 /** The environment of a real process. Closing it, or any of its siblings with another loop, ends them all. */
-public final class ProcessEnvironment implements Environment, AutoCloseable {
+public final class ProcessEnvironment extends AbstractEnvironment implements AutoCloseable {
     /** The setting that names the folder of the {@link Credentials}. Without it, nothing is encrypted. */
     public static final String CERTIFICATES_SETTING = "node.certs";
 
     private final Shared shared;
     private final ThreadLoop loop;
     private final Rpc rpc;
-    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
     private record Shared(
             NodeRef self,
@@ -50,6 +49,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             List<ExecutorService> threads) {}
 
     private ProcessEnvironment(Shared shared, ThreadLoop loop) {
+        super(shared.self, shared.settings, shared.meters, new SplittableRandom(new SecureRandom().nextLong()));
         this.shared = shared;
         this.loop = loop;
         this.rpc = shared.switchboard.rpcOn(loop);
@@ -141,11 +141,6 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public NodeRef self() {
-        return shared.self;
-    }
-
-    @Override
     public Loop loop() {
         return loop;
     }
@@ -153,21 +148,6 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public Rpc rpc() {
         return rpc;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return random;
-    }
-
-    @Override
-    public MeterRegistry meters() {
-        return shared.meters;
-    }
-
-    @Override
-    public Settings settings() {
-        return shared.settings;
     }
 
     @Override
