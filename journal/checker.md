@@ -48,3 +48,14 @@ can be carried there.
 
 A profile of a generator at 20,000 writes a second was flat: 69% of the samples on the client's thread and 26% in making rows,
 with no method of ours that stood out. It used to wake for each write, and now wakes at most every 0.5 ms.
+
+## Rules that could not fire
+
+Reading the judges for what they would let through found three holes.
+
+- `--max-write-seconds` looked only at applied writes, so a write that stalled until the client gave up passed it.
+- A ranking with more groups than its `LIMIT` passed, since each group's value was right.
+- `PromisesTest` ran its check of ages on the truncated table too, but never told it of an acknowledged write.
+
+The report also worked out the rate of writes in two ways. `--compare` divided by one second too few when `--from` and
+`--until` had picked whole seconds. Both now leave out the first and the last second.

@@ -36,23 +36,6 @@ public record Program(Process process, Path outputFile) implements AutoCloseable
                 folder, Map.of("CLASSPATH", System.getProperty("java.class.path")), command.toArray(String[]::new));
     }
 
-    /**
-     * Starts a controller and gateway with the folder's {@code certs} and {@code password}. It takes HTTP on the port
-     * after this one, and SQL on the next.
-     */
-    public static Program secureGateway(Path folder, int port) throws IOException {
-        return minitable(
-                folder,
-                "node",
-                "--roles=controller,gateway",
-                "--join=127.0.0.1:" + port,
-                "--port=" + port,
-                "--sql-port=" + (port + 2),
-                "--data-dir=data",
-                "--certs=certs",
-                "--set=gateway.admin_password_file=password");
-    }
-
     public String output() throws IOException {
         return Files.readString(outputFile);
     }

@@ -3,9 +3,9 @@ package io.minitable.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.client.MinitableClient;
+import io.minitable.engine.Folders;
+import io.minitable.lab.servers.Sql;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
@@ -20,7 +20,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -100,11 +99,8 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public void execute(String... statements) throws SQLException {
-        try (Connection connection = connect();
-                Statement statement = connection.createStatement()) {
-            for (String sql : statements) {
-                statement.execute(sql);
-            }
+        try (Connection connection = connect()) {
+            Sql.execute(connection, statements);
         }
     }
 
@@ -118,15 +114,7 @@ public final class TestCluster implements AutoCloseable {
     public static List<List<String>> query(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
-            List<List<String>> rows = new ArrayList<>();
-            while (result.next()) {
-                List<String> row = new ArrayList<>();
-                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    row.add(result.getString(column));
-                }
-                rows.add(row);
-            }
-            return rows;
+            return Results.rows(result);
         }
     }
 
@@ -188,7 +176,7 @@ public final class TestCluster implements AutoCloseable {
     /** Kills the node and deletes its data folder. */
     public void wipe(LocalNode node) throws IOException {
         kill(node);
-        deleteTree(node.dataDir());
+        Folders.delete(node.dataDir());
     }
 
     public static void copyTree(Path from, Path to) throws IOException {
@@ -197,10 +185,6 @@ public final class TestCluster implements AutoCloseable {
                 Files.copy(file, to.resolve(from.relativize(file)));
             }
         }
-    }
-
-    public static void deleteTree(Path tree) throws IOException {
-        MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     @Override
@@ -212,7 +196,7 @@ public final class TestCluster implements AutoCloseable {
             cluster.kill();
             Path logs = Files.createDirectories(ROOT.resolve("acceptance/target/logs"));
             copyTree(cluster.dir().resolve("logs"), logs.resolve(cluster.dir().getFileName()));
-            deleteTree(cluster.dir());
+            Folders.delete(cluster.dir());
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);
         }

@@ -6,7 +6,7 @@ import io.minitable.lab.failures.FailureBenchCommand;
 import io.minitable.lab.features.FeatureBenchCommand;
 import io.minitable.lab.history.ExcerptCommand;
 import io.minitable.lab.panel.PanelBenchmark;
-import io.minitable.lab.workload.ReportCommand;
+import io.minitable.lab.report.ReportCommand;
 import io.minitable.lab.workload.WorkloadCommand;
 import io.minitable.lab.writes.WriteBenchCommand;
 import io.minitable.node.Commands;

@@ -1,6 +1,7 @@
 package io.minitable.acceptance.control;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.engine.Folders;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;
@@ -40,7 +41,7 @@ class ForgetfulDisksTest {
 
             cluster.local().stop();
             for (LocalNode node : List.of(cluster.node("controller-3"), cluster.node("tablet-3"))) {
-                TestCluster.deleteTree(node.dataDir());
+                Folders.delete(node.dataDir());
             }
             rejoin(loaded);
 
@@ -62,7 +63,7 @@ class ForgetfulDisksTest {
                 cluster.nodes(role).forEach(cluster::kill);
             }
             for (LocalNode node : List.of(cluster.node("controller-1"), cluster.node("tablet-1"))) {
-                TestCluster.deleteTree(node.dataDir());
+                Folders.delete(node.dataDir());
             }
             rejoin(loaded);
             loaded.assertPromisesKept();

@@ -3,14 +3,10 @@ package io.minitable.acceptance.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.minitable.acceptance.RecordedLoad;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.core.Micros;
-import io.minitable.lab.check.Checker;
-import io.minitable.lab.check.Verdict;
-import io.minitable.lab.workload.Measurements;
 import io.minitable.lab.workload.Plan;
-import io.minitable.lab.workload.Target;
-import io.minitable.lab.workload.Workload;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;
@@ -28,22 +24,13 @@ final class LoadedCluster implements AutoCloseable {
     private static final int WRITES_OF_PROGRESS = 1_000;
 
     final TestCluster cluster;
-    private final Path history;
-    private final Workload workload;
-    private final Workload.Run run;
-    private boolean running = true;
+    private final RecordedLoad load;
 
     LoadedCluster(int tabletServers, Map<String, String> settings, Path history) throws IOException, SQLException {
         this.cluster = TestCluster.start(tabletServers, 2, settings);
-        this.history = history;
-        this.workload = new Workload(
-                Target.of(cluster.local()),
-                Plan.of("--rows=20000 --rate=1000 --analysts=3 --refresh-seconds=2 --tablets=6 --samples=1%,20%"
-                        .split(" ")),
-                history);
-        workload.create();
-        workload.load();
-        this.run = workload.start();
+        Plan plan = Plan.of(
+                "--rows=20000 --rate=1000 --analysts=3 --refresh-seconds=2 --tablets=6 --samples=1%,20%".split(" "));
+        this.load = new RecordedLoad(cluster, plan, history);
         awaitProgress();
     }
 
@@ -55,15 +42,11 @@ final class LoadedCluster implements AutoCloseable {
 
     /** Waits until more writes have been acknowledged. */
     void awaitWrites(int count) {
-        long goal = acknowledgedWrites() + count;
-        patiently().until(() -> acknowledgedWrites() >= goal);
+        long goal = load.acknowledgedWrites() + count;
+        patiently().until(() -> load.acknowledgedWrites() >= goal);
     }
 
-    private long acknowledgedWrites() {
-        return run.measurements().total(Measurements.WRITE).getTotalCount();
-    }
-
-    /** Waits until writes flow, and the samples show one that was made after this call. */
+    /** Waits until writes flow, and the table's watermark has moved on by half a second. */
     void awaitProgress() {
         awaitWrites(WRITES_OF_PROGRESS);
         long watermark = patiently().until(this::watermark, _ -> true);
@@ -100,24 +83,14 @@ final class LoadedCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
-    /** Ends the load, and judges all that was recorded, with a last reading of the table and its samples. */
     void assertPromisesKept() throws IOException, SQLException {
-        running = false;
-        run.close();
-        workload.verify();
-        Verdict verdict = Checker.check(history);
-        assertThat(verdict.passed()).as(verdict.toString()).isTrue();
-        assertThat(run.measurements().counted(Measurements.FAILED_WRITES))
-                .as(run.measurements().counts().toString())
-                .isZero();
+        load.assertPromisesKept();
     }
 
     @Override
     public void close() throws IOException, SQLException {
         try (cluster) {
-            if (running) {
-                run.close();
-            }
+            load.close();
         }
     }
 }

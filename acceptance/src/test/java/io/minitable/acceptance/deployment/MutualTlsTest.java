@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.minitable.acceptance.PortBlock;
 import io.minitable.acceptance.Program;
+import io.minitable.acceptance.SecureGateway;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
@@ -22,6 +22,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,21 +30,22 @@ class MutualTlsTest {
     @TempDir
     Path folder;
 
-    private int port;
+    @AutoClose
+    private SecureGateway gateway;
 
     @Test
     void onlyHoldersOfTheClustersCertificateOrAPasswordGetIn() throws Exception {
-        Path ours = certificates("certs");
-        Path stranger = certificates("stranger");
+        gateway = SecureGateway.start(folder, "sesame");
+        Path ours = gateway.certificates();
+        Path stranger = folder.resolve("stranger");
+        Program.minitable(folder, "certs", "--dir=" + stranger).awaitExit(0);
         // The stranger trusts our nodes, so it is they who have to refuse.
         Files.copy(ours.resolve("ca.crt"), stranger.resolve("ca.crt"), StandardCopyOption.REPLACE_EXISTING);
-        Files.writeString(folder.resolve("password"), "sesame");
+
         assertThat(Files.getPosixFilePermissions(ours.resolve("node.key")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
-        try (PortBlock ports = PortBlock.reserve();
-                Program _ = startNode(ports.first());
-                HttpClient browser = browserTrusting(ours)) {
+        try (HttpClient browser = browserTrusting(ours)) {
             await().atMost(TestCluster.PATIENCE).ignoreExceptions().until(() -> get(browser, "/health", "") == 200);
 
             assertThatThrownBy(() -> openTable(ours, TestCluster.PATIENCE)).hasMessageContaining("does not exist");
@@ -58,20 +60,10 @@ class MutualTlsTest {
         }
     }
 
-    private Path certificates(String name) throws Exception {
-        Program.minitable(folder, "certs", "--dir", name).awaitExit(0);
-        return folder.resolve(name);
-    }
-
-    private Program startNode(int firstPort) throws Exception {
-        port = firstPort;
-        return Program.secureGateway(folder, port);
-    }
-
     private void openTable(Path certificates, Duration timeout) {
         ClientOptions options =
                 ClientOptions.DEFAULTS.withCertificates(certificates).withTimeout(timeout);
-        try (MinitableClient client = MinitableClient.connect(List.of("127.0.0.1:" + port), options)) {
+        try (MinitableClient client = MinitableClient.connect(List.of(gateway.controllerAddress()), options)) {
             client.table("none");
         }
     }
@@ -83,7 +75,7 @@ class MutualTlsTest {
     }
 
     private int get(HttpClient browser, String path, String login) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + (port + 1) + path))
+        HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + gateway.httpsAddress() + path))
                 .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
                 .build();
         return browser.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();

@@ -1,6 +1,7 @@
 package io.minitable.acceptance.dialect;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.engine.Folders;
 import io.minitable.lab.servers.PostgresServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -41,6 +42,6 @@ final class Postgres implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.stop();
-        TestCluster.deleteTree(folder);
+        Folders.delete(folder);
     }
 }

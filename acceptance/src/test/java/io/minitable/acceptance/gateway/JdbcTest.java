@@ -58,7 +58,7 @@ class JdbcTest {
             insert.executeBatch();
         }
         assertThat(sql.rows("SELECT count(*), count(DISTINCT _commit_ts) < 10 FROM j_batch"))
-                .matches("100\\|t.*");
+                .isEqualTo("100|t");
     }
 
     /** On the sixth run the driver names the statement and switches to binary values. */
@@ -142,7 +142,7 @@ class JdbcTest {
         assertThat(data.getDefaultTransactionIsolation()).isEqualTo(java.sql.Connection.TRANSACTION_READ_COMMITTED);
     }
 
-    /** The statements with which Grafana's PostgreSQL data source is saved, lists tables and columns, and draws. */
+    /** These columns of each row, with a space between them. */
     private static List<String> pick(ResultSet rows, String... columns) throws SQLException {
         List<String> picked = new ArrayList<>();
         try (rows) {

@@ -3,15 +3,13 @@ package io.minitable.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.minitable.acceptance.PortBlock;
-import io.minitable.acceptance.Program;
+import io.minitable.acceptance.SecureGateway;
 import io.minitable.acceptance.TestCluster;
-import io.minitable.node.CertificateAuthority;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,26 +19,16 @@ class SecureLoginTest {
     @TempDir
     Path folder;
 
-    private int sqlPort;
+    @AutoClose
+    private SecureGateway gateway;
 
     @Test
     void aGatewayWithCertificatesTakesOnlyEncryptedLoginsWithPasswords() throws Exception {
-        CertificateAuthority.openOrCreate(folder.resolve("certs")).issueNodeCertificate(List.of("127.0.0.1"));
-        Files.writeString(folder.resolve("password"), PASSWORD + "\n");
-        try (PortBlock ports = PortBlock.reserve()) {
-            sqlPort = ports.first() + 2;
-            try (Program node = Program.secureGateway(folder, ports.first())) {
-                await().atMost(TestCluster.PATIENCE)
-                        .ignoreExceptions()
-                        .untilAsserted(() ->
-                                logIn("minitable", PASSWORD, "verify-full").close());
-                checkLogins();
-                assertThat(node.output()).doesNotContain(PASSWORD, "staple");
-            }
-        }
-    }
+        gateway = SecureGateway.start(folder, PASSWORD + "\n");
+        await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptions()
+                .untilAsserted(() -> logIn("minitable", PASSWORD, "verify-full").close());
 
-    private void checkLogins() throws SQLException {
         Sql.fails("28000", () -> logIn("minitable", PASSWORD, "disable"));
         try (Sql admin = logIn("minitable", PASSWORD, "verify-full")) {
             admin.run("CREATE ROLE no_password");
@@ -51,11 +39,12 @@ class SecureLoginTest {
         }
         Sql.fails("28P01", () -> logIn("minitable", PASSWORD, "verify-full"));
         logIn("minitable", "battery staple", "verify-full").close();
+        assertThat(gateway.node().output()).doesNotContain(PASSWORD, "staple");
     }
 
     private Sql logIn(String user, String password, String sslMode) throws SQLException {
-        String url = "jdbc:postgresql://127.0.0.1:%d/minitable?sslmode=%s&sslrootcert=%s"
-                .formatted(sqlPort, sslMode, folder.resolve("certs/ca.crt"));
+        String url = "jdbc:postgresql://%s/minitable?sslmode=%s&sslrootcert=%s"
+                .formatted(gateway.sqlAddress(), sslMode, gateway.certificates().resolve("ca.crt"));
         return new Sql(DriverManager.getConnection(url, user, password));
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.minitable.acceptance.Results;
 import io.minitable.acceptance.TestCluster;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -75,7 +76,7 @@ class SessionsTest {
                 Sql writer = Sql.connect(1)) {
             pages.setFetchSize(7);
             ResultSet rows = pages.executeQuery("SELECT id FROM s_rows");
-            assertThat(Sql.notices(pages))
+            assertThat(Results.notices(pages))
                     .singleElement()
                     .asString()
                     .matches("sample=100% watermark=" + pinned + " age_ms=\\d+ stale=false");

@@ -8,13 +8,9 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
 /** One JDBC connection, with short ways to state what a statement should do. */
@@ -50,12 +46,6 @@ record Sql(Connection connection) implements AutoCloseable {
         SQLException error = assertThrows(SQLException.class, action::call);
         assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(sqlState);
         return error;
-    }
-
-    static List<String> notices(Statement statement) throws SQLException {
-        return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
-                .map(SQLWarning::getMessage)
-                .toList();
     }
 
     @Override

@@ -1,13 +1,9 @@
 package io.minitable.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.minitable.acceptance.TestCluster;
-import java.io.InputStream;
 import java.io.StringWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -266,22 +261,6 @@ class WritesTest {
                         "COPY (SELECT id, note FROM w_copy WHERE size = 5 ORDER BY id) TO STDOUT (FORMAT csv)",
                         exported);
         assertThat(exported).hasToString(good);
-    }
-
-    @Test
-    void theRealUrlsFallIntoTheSamplesThatTheHashSays() throws Exception {
-        Path urls = TestCluster.ROOT.resolve("../shared/data/real-urls/us-gov-urls.txt.gz");
-        assumeTrue(Files.exists(urls), "the real URLs are not beside the project");
-        sql.run("CREATE TABLE w_urls (url text PRIMARY KEY)");
-        TestCluster.shared().createSamples("w_urls", "1%", "0.1%");
-        try (InputStream lines = new GZIPInputStream(Files.newInputStream(urls))) {
-            assertThat(copier().copyIn("COPY w_urls FROM STDIN", lines)).isEqualTo(275_178);
-        }
-        sql.run("SET minitable.min_watermark = " + sql.rows("SELECT max(_commit_ts) FROM w_urls"));
-        assertThat(sql.rows("SELECT count(*) FROM w_urls TABLESAMPLE BERNOULLI (1)"))
-                .isEqualTo("2687");
-        assertThat(sql.rows("SELECT count(*) FROM w_urls TABLESAMPLE BERNOULLI (0.1)"))
-                .isEqualTo("273");
     }
 
     @Test

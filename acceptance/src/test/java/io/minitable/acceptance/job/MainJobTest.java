@@ -3,11 +3,12 @@ package io.minitable.acceptance.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.minitable.acceptance.RecordedLoad;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.lab.check.Checker;
 import io.minitable.lab.check.Verdict;
 import io.minitable.lab.history.ExcerptCommand;
-import io.minitable.lab.workload.Measurements;
+import io.minitable.lab.report.Measurements;
 import io.minitable.lab.workload.Plan;
 import io.minitable.lab.workload.Target;
 import io.minitable.lab.workload.Workload;
@@ -32,22 +33,15 @@ class MainJobTest {
                 "--analysts=6",
                 "--refresh-seconds=2",
                 "--probe-millis=200");
-        Workload workload = new Workload(Target.of(TestCluster.shared().local()), plan, history);
-        workload.create();
-        workload.load();
-        Measurements measured;
-        try (Workload.Run run = workload.start()) {
-            measured = run.measurements();
+        try (RecordedLoad load = new RecordedLoad(TestCluster.shared(), plan, history)) {
             await().atMost(TestCluster.PATIENCE)
-                    .until(() -> measured.total(Measurements.ANSWER_AGE).getTotalCount() >= 240);
-        }
-        workload.verify();
+                    .until(() ->
+                            load.measurements().total(Measurements.ANSWER_AGE).getTotalCount() >= 240);
 
-        Verdict verdict = Checker.check(history);
-        assertThat(verdict.faults()).as(verdict.toString()).isEmpty();
-        assertThat(verdict.counted("estimates")).isGreaterThanOrEqualTo(240);
-        assertThat(verdict.counted("pairs of nested samples")).isPositive();
-        assertThat(measured.counted(Measurements.FAILED_WRITES)).isZero();
+            Verdict verdict = load.assertPromisesKept();
+            assertThat(verdict.counted("estimates")).isGreaterThanOrEqualTo(240);
+            assertThat(verdict.counted("pairs of nested samples")).isPositive();
+        }
     }
 
     @Test

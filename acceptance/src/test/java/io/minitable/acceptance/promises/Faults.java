@@ -3,6 +3,7 @@ package io.minitable.acceptance.promises;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.engine.Folders;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;
@@ -134,9 +135,7 @@ record Faults(TestCluster cluster, Evidence evidence, Random random, Path copies
         Path copy = copies.resolve(node.name());
         cluster.pause(node);
         patiently("a whole copy").pollDelay(Duration.ZERO).untilAsserted(() -> {
-            if (Files.exists(copy)) {
-                TestCluster.deleteTree(copy);
-            }
+            Folders.delete(copy);
             TestCluster.copyTree(node.dataDir(), copy);
         });
         cluster.resume(node);

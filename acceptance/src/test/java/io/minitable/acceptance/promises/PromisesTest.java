@@ -72,6 +72,8 @@ class PromisesTest {
                         "watermarks, stale",
                         "row writes, unknown",
                         "reads across tables",
+                        "truncations",
+                        "reads of the truncated table",
                         "writes behind another to their key"))
                 .allMatch(what -> evidence.counted(what) > 0);
     }

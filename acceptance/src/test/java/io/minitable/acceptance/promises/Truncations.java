@@ -68,7 +68,9 @@ final class Truncations {
             long start = Span.now();
             ResultSet result = statement.executeQuery("INSERT INTO scratch VALUES (" + id + ") RETURNING _commit_ts");
             result.next();
-            inserts.put(id, new Insert(result.getLong(1), Span.since(start)));
+            Insert insert = new Insert(result.getLong(1), Span.since(start));
+            inserts.put(id, insert);
+            timeline.acknowledged(insert.timestamp, insert.span);
         }
 
         private void read(Statement statement, boolean sampled) throws SQLException {

@@ -3,17 +3,14 @@ package io.minitable.acceptance.queries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.acceptance.Results;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +22,7 @@ final class Analyst implements AutoCloseable {
             Pattern.compile("sample=\\S+% watermark=(\\d+) age_ms=\\d+ stale=(true|false)");
 
     private final Connection connection;
-    private final List<String> notices = new ArrayList<>();
+    private List<String> notices = List.of();
 
     Analyst(TestCluster cluster, int gateway, String... statements) throws SQLException {
         connection = cluster.connect(gateway, "minitable");
@@ -53,24 +50,12 @@ final class Analyst implements AutoCloseable {
     }
 
     List<List<String>> run(String sql) throws SQLException {
-        notices.clear();
-        List<List<String>> rows = new ArrayList<>();
+        notices = List.of();
         try (Statement statement = connection.createStatement()) {
-            if (statement.execute(sql)) {
-                ResultSet result = statement.getResultSet();
-                while (result.next()) {
-                    String[] row = new String[result.getMetaData().getColumnCount()];
-                    for (int i = 0; i < row.length; i++) {
-                        row[i] = result.getString(i + 1);
-                    }
-                    rows.add(Arrays.asList(row));
-                }
-            }
-            for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
-                notices.add(warning.getMessage());
-            }
+            List<List<String>> rows = statement.execute(sql) ? Results.rows(statement.getResultSet()) : List.of();
+            notices = Results.notices(statement);
+            return rows;
         }
-        return rows;
     }
 
     long number(String sql) throws SQLException {

@@ -1,12 +1,11 @@
 package io.minitable.acceptance.queries;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.lab.crawl.Crawl;
+import io.minitable.lab.history.Coverage;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.math3.distribution.BinomialDistribution;
 import org.apache.commons.math3.distribution.ChiSquaredDistribution;
 import org.junit.jupiter.api.Test;
@@ -26,9 +24,9 @@ import org.postgresql.PGConnection;
 
 /** Keys with a pattern are sampled as if by the toss of a coin. The hash is fixed, so these tests involve no chance. */
 class SampleSkewTest {
-    private static final Path REAL_URLS = TestCluster.ROOT.resolve("../shared/data/real-urls/us-gov-urls.txt.gz");
     private static final int ROWS = 60_000;
     private static final int ROWS_IN_RANGE = 1_000;
+    private static final int MADE_UP_URLS = 200_000;
 
     /** How often a fair coin would fail one check. */
     private static final double FALSE_ALARM = 0.001;
@@ -53,27 +51,44 @@ class SampleSkewTest {
     }
 
     @Test
-    void realUrlsAreSampledEvenlyByHostAndByKeyRange() throws SQLException, IOException {
-        assumeTrue(Files.exists(REAL_URLS), "needs " + REAL_URLS);
+    void urlsFallIntoTheSamplesThatTheHashSaysAndEvenlyByHostAndByKeyRange() throws SQLException, IOException {
+        List<String> urls = urls();
+        String rows = IntStream.range(0, urls.size())
+                .mapToObj(place -> urls.get(place).replace("\\", "\\\\") + "\t" + place + "\n")
+                .collect(Collectors.joining());
         cluster.execute("CREATE TABLE skew_urls (url text PRIMARY KEY, place int)");
-        try (InputStream file = new GZIPInputStream(Files.newInputStream(REAL_URLS));
-                Connection connection = cluster.connect()) {
-            List<String> urls = new String(file.readAllBytes(), UTF_8).lines().toList();
-            String rows = IntStream.range(0, urls.size())
-                    .mapToObj(place -> urls.get(place).replace("\\", "\\\\") + "\t" + place + "\n")
-                    .collect(Collectors.joining());
+        // One sample gets its rows as they are written, and the other by a backfill.
+        cluster.createSamples("skew_urls", "0.1%");
+        try (Connection connection = cluster.connect()) {
             connection
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
                     .copyIn("COPY skew_urls FROM STDIN", new StringReader(rows));
         }
         cluster.createSamples("skew_urls", "10%");
-        assertThat(cluster.value("SELECT count(*) FROM skew_urls TABLESAMPLE BERNOULLI (1)"))
-                .isEqualTo("2687");
-        assertThat(cluster.value("SELECT count(*) FROM skew_urls TABLESAMPLE BERNOULLI (0.1)"))
-                .isEqualTo("273");
+
+        for (String percent : List.of("1", "0.1")) {
+            assertThat(cluster.query("SELECT url FROM skew_urls TABLESAMPLE BERNOULLI (" + percent + ")"))
+                    .map(List::getFirst)
+                    .containsExactlyInAnyOrderElementsOf(urls.stream()
+                            .filter(Coverage.ofSample(percent).keys())
+                            .toList());
+        }
         assertBinomial("skew_urls", "split_part(url, '/', 3)");
         assertBinomial("skew_urls", "place / " + ROWS_IN_RANGE);
+    }
+
+    /** Those of twenty made-up hosts, unless {@code -Dskew.urls} names a file of sorted URLs, one to a line. */
+    private static List<String> urls() throws IOException {
+        String file = System.getProperty("skew.urls");
+        if (file != null) {
+            return Files.readAllLines(Path.of(file));
+        }
+        Crawl crawl = new Crawl(1, 1_000);
+        return IntStream.range(0, MADE_UP_URLS)
+                .mapToObj(number -> "https://" + crawl.site(number).url())
+                .sorted()
+                .toList();
     }
 
     /** No group's count is far out, and together they vary neither more nor less than chance would have it. */

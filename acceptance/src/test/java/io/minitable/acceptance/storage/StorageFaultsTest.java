@@ -136,15 +136,14 @@ class StorageFaultsTest {
                         && storedBytes(victim) >= (long) ROWS * ROW_BYTES
                         && victim.isHealthy());
         assertThat(victim.process().orElseThrow().pid()).isEqualTo(process);
-        for (LocalNode other : cluster.nodes(RoleName.TABLET)) {
-            if (!other.name().equals(victim.name())) {
-                cluster.wipe(other);
-                assertHasEveryRow("damaged");
-                cluster.restart();
-                await().atMost(PATIENCE).until(() -> storedBytes(other) >= (long) ROWS * ROW_BYTES);
-                break;
-            }
-        }
+        LocalNode other = cluster.nodes(RoleName.TABLET).stream()
+                .filter(node -> !node.name().equals(victim.name()))
+                .findFirst()
+                .orElseThrow();
+        cluster.wipe(other);
+        assertHasEveryRow("damaged");
+        cluster.restart();
+        await().atMost(PATIENCE).until(() -> storedBytes(other) >= (long) ROWS * ROW_BYTES);
         cluster.execute("DROP TABLE damaged");
     }
 

@@ -23,14 +23,21 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers a history's events, and puts them through each check. */
 public final class Checker {
     /** How far apart the dates of the machines that recorded a history may be. */
     private static final Duration CLOCK_MARGIN = Duration.ofSeconds(1);
 
+    private static final Comparator<@Nullable Write> BY_DURATION =
+            Comparator.comparingLong(write -> write == null ? -1 : write.end() - write.start());
+
     private final Verdict verdict = new Verdict();
+    private final AtomicReference<@Nullable Write> slowestWrite = new AtomicReference<>();
     private final Map<String, KeyHistory> keys = new ConcurrentHashMap<>();
     private final Queue<SourceRead> sourceReads = new ConcurrentLinkedQueue<>();
     private final Queue<Listing> listings = new ConcurrentLinkedQueue<>();
@@ -47,7 +54,7 @@ public final class Checker {
         OWN_KEYS
     }
 
-    public Checker(Scope scope) {
+    private Checker(Scope scope) {
         this.scope = scope;
     }
 
@@ -63,7 +70,7 @@ public final class Checker {
     }
 
     /** Any thread may add events, in any order. */
-    public void add(Event.Header header, Event event) {
+    private void add(Event.Header header, Event event) {
         ClockedEvents clocked = byClock.computeIfAbsent(header.clock(), _ -> new ClockedEvents(0));
         switch (event) {
             case Write write -> addWrite(write, clocked);
@@ -73,11 +80,10 @@ public final class Checker {
         }
     }
 
-    private void addWrite(Write read, ClockedEvents clocked) {
-        KeyHistory history = keys.computeIfAbsent(read.key(), KeyHistory::new);
-        Page page = read.page() == null ? null : compact(read.page());
-        Write write = new Write(
-                history.key, read.operation(), page, read.outcome(), read.timestamp(), read.start(), read.end());
+    private void addWrite(Write recorded, ClockedEvents clocked) {
+        KeyHistory history = keys.computeIfAbsent(recorded.key(), KeyHistory::new);
+        Write write = compact(recorded, history.key);
+        slowestWrite.accumulateAndGet(write, BinaryOperator.maxBy(BY_DURATION));
         history.add(write);
         verdict.count(write.outcome() == Outcome.UNKNOWN ? "writes of unknown outcome" : "writes", 1);
         if (write.outcome() == Outcome.APPLIED) {
@@ -85,6 +91,12 @@ public final class Checker {
                 clocked.writes().add(write);
             }
         }
+    }
+
+    /** The same write, sharing its texts with others, since a history is held in memory. */
+    private Write compact(Write write, String key) {
+        Page page = write.page() == null ? null : compact(write.page());
+        return new Write(key, write.operation(), page, write.outcome(), write.timestamp(), write.start(), write.end());
     }
 
     private Page compact(Page page) {
@@ -116,13 +128,12 @@ public final class Checker {
         }
     }
 
-    /** Promise 4, first half, for a run in which only sample servers failed: no write waited longer than this. */
+    /** Promise 4, for a run in which only sample servers failed: no write waited longer, whatever its outcome. */
     public Checker requireWritesWithin(Duration limit) {
-        byClock.values().stream()
-                .flatMap(clocked -> clocked.writes().stream())
-                .max(Comparator.comparingLong(write -> write.end() - write.start()))
-                .filter(slowest -> slowest.end() - slowest.start() > limit.toNanos() / 1_000)
-                .ifPresent(slowest -> verdict.report(Fault.WRITES_STALLED, "%s took longer than %s", slowest, limit));
+        Write slowest = slowestWrite.get();
+        if (slowest != null && slowest.end() - slowest.start() > limit.toNanos() / 1_000) {
+            verdict.report(Fault.WRITES_STALLED, "%s took longer than %s", slowest, limit);
+        }
         return this;
     }
 

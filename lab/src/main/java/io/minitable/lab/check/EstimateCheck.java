@@ -20,10 +20,17 @@ import java.util.stream.IntStream;
 final class EstimateCheck {
     private static final double RELATIVE_ROUNDING = 1e-9;
 
+    /** A scaled count or sum is rounded to a whole number. */
+    private static final double WHOLE_ROUNDING = 0.501;
+
     private final Versions versions;
     private final Verdict verdict;
 
-    private record Bounds(double low, double high, boolean mustExist) {}
+    private record Bounds(double low, double high, boolean mustExist) {
+        boolean contains(double value) {
+            return low <= value && value <= high;
+        }
+    }
 
     /** The rows of one group. */
     private static final class Tally {
@@ -40,10 +47,15 @@ final class EstimateCheck {
     }
 
     void check(Estimate estimate) {
+        if (estimate.panel().top() > 0
+                && estimate.groups().size() > estimate.panel().top()) {
+            wrong(estimate, "has " + estimate.groups().size() + " groups");
+            return;
+        }
         Map<String, Bounds> expected = expect(estimate.panel(), estimate.stamp());
         for (Group group : estimate.groups()) {
             Bounds bounds = expected.remove(group.name());
-            if (bounds == null || !(bounds.low <= group.value() && group.value() <= bounds.high)) {
+            if (bounds == null || !bounds.contains(group.value())) {
                 wrong(estimate, "has " + group + ", where the sample gives " + bounds);
                 return;
             }
@@ -56,6 +68,7 @@ final class EstimateCheck {
         verdict.count("estimates", 1);
     }
 
+    /** Whether a full ranking may rightly lack the group: it is below the last one, or ties with it and sorts later. */
     private static boolean isCutOff(Estimate estimate, String name, Bounds bounds) {
         if (estimate.panel().top() == 0
                 || estimate.groups().size() != estimate.panel().top()) {
@@ -64,7 +77,8 @@ final class EstimateCheck {
         Group last = estimate.groups().stream()
                 .max(Comparator.comparingDouble(Group::value).reversed().thenComparing(Group::name))
                 .orElseThrow();
-        boolean tied = bounds.low <= last.value() && last.value() <= bounds.high && bounds.high - bounds.low < 1.5;
+        boolean holdsOneWholeNumber = bounds.high - bounds.low < 1.5;
+        boolean tied = holdsOneWholeNumber && bounds.contains(last.value());
         return tied ? name.compareTo(last.name()) > 0 : bounds.low <= last.value();
     }
 
@@ -121,8 +135,9 @@ final class EstimateCheck {
         long mostBytes = tally.bytes + tally.doubtfulBytes;
         long mostRows = tally.rows + tally.doubtfulRows;
         return switch (measure) {
-            case COUNT -> new Bounds(tally.rows * scale - 0.501, mostRows * scale + 0.501, exists);
-            case TOTAL_BYTES -> new Bounds(tally.bytes * scale - 0.501, mostBytes * scale + 0.501, exists);
+            case COUNT -> new Bounds(tally.rows * scale - WHOLE_ROUNDING, mostRows * scale + WHOLE_ROUNDING, exists);
+            case TOTAL_BYTES ->
+                new Bounds(tally.bytes * scale - WHOLE_ROUNDING, mostBytes * scale + WHOLE_ROUNDING, exists);
             case MEAN_BYTES ->
                 new Bounds(
                         (1 - RELATIVE_ROUNDING) * tally.bytes / mostRows,

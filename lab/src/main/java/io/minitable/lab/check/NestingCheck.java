@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Promise 3, second half: at one watermark, a smaller sample is just the part of a larger one under its rate. */
@@ -31,9 +32,10 @@ final class NestingCheck {
     private static void checkNeighbours(List<Listing> byRate, Verdict verdict) {
         for (int i = 1; i < byRate.size(); i++) {
             Listing smaller = byRate.get(i - 1);
-            long last = Coverage.lastHash(smaller.stamp().percent());
+            Predicate<String> inSmaller =
+                    Coverage.ofSample(smaller.stamp().percent()).keys();
             Set<Seen> expected = byRate.get(i).rows().stream()
-                    .filter(row -> Long.compareUnsigned(Coverage.hash(row.key()), last) <= 0)
+                    .filter(row -> inSmaller.test(row.key()))
                     .collect(Collectors.toSet());
             if (!expected.equals(Set.copyOf(smaller.rows()))) {
                 verdict.report(

@@ -3,7 +3,8 @@ package io.minitable.lab.failures;
 import io.minitable.core.Rate;
 import io.minitable.lab.check.Checker;
 import io.minitable.lab.check.Verdict;
-import io.minitable.lab.workload.Measurements;
+import io.minitable.lab.report.Measurements;
+import io.minitable.lab.report.Report;
 import io.minitable.lab.workload.Plan;
 import io.minitable.lab.workload.Target;
 import io.minitable.lab.workload.Workload;
@@ -161,12 +162,12 @@ public final class FailureBenchCommand implements Callable<Integer> {
                 millis(ages, 50),
                 millis(ages, 99),
                 millis(ages, 100),
-                measured.counted(Measurements.MISSED_ANSWERS) + measured.counted(Measurements.FAILED_WRITES));
+                measured.misses());
     }
 
     private static String millis(Histogram micros, double percentile) {
         return micros.getTotalCount() == 0
                 ? "-"
-                : String.format(Locale.ROOT, "%.1f", (double) micros.getValueAtPercentile(percentile) / 1_000);
+                : String.format(Locale.ROOT, "%.1f", Report.millis(micros, percentile));
     }
 }

@@ -15,10 +15,15 @@ import java.util.function.Predicate;
  * @param oneIn of the other keys, one in this many is covered too
  */
 public record Coverage(String percent, int oneIn) {
-    static final int NO_OTHERS = 0;
+    private static final int NO_OTHERS = 0;
 
     private static final BigDecimal HASHES_A_PERCENT =
             BigDecimal.TWO.pow(Long.SIZE).movePointLeft(2);
+
+    /** Just the keys of one sample. */
+    public static Coverage ofSample(String percent) {
+        return new Coverage(percent, NO_OTHERS);
+    }
 
     public static long hash(String key) {
         return Hashing.xxh3_64().hashBytesToLong(key.getBytes(UTF_8));

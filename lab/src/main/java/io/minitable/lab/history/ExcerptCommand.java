@@ -38,7 +38,7 @@ public final class ExcerptCommand implements Callable<Integer> {
         Event.Header header = History.header(file);
         BigDecimal percent =
                 largest.percent().min(new BigDecimal(header.coverage().percent()));
-        Coverage coverage = new Coverage(percent.toPlainString(), Coverage.NO_OTHERS);
+        Coverage coverage = Coverage.ofSample(percent.toPlainString());
         Predicate<String> covered = coverage.keys();
         try (Recorder recorder = new Recorder(into, new Event.Header(header.format(), header.clock(), coverage))) {
             History.read(file, (_, event) -> {

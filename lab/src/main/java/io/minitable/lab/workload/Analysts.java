@@ -1,9 +1,11 @@
 package io.minitable.lab.workload;
 
 import io.minitable.core.Rate;
+import io.minitable.lab.crawl.Crawl;
 import io.minitable.lab.history.Event;
 import io.minitable.lab.history.Panel;
 import io.minitable.lab.history.Recorder;
+import io.minitable.lab.report.Measurements;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

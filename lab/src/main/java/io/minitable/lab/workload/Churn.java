@@ -1,5 +1,6 @@
 package io.minitable.lab.workload;
 
+import io.minitable.lab.crawl.Crawl;
 import io.minitable.lab.history.Event.Operation;
 import io.minitable.lab.history.Recorder;
 import io.minitable.lab.workload.Crawler.Intent;
@@ -15,7 +16,7 @@ import java.util.random.RandomGenerator;
  * which brings a deleted page back; the fifth sets four columns.
  */
 final class Churn {
-    private static final int LOAD_BATCH = 1_000;
+    private static final int MAX_BATCH = 1_000;
     private static final int WRITES_A_READ = 10;
     /** Waking up for each write would cost more than making it. The delay counts in the write's latency. */
     private static final long MIN_WAKE_INTERVAL_MICROS = 500;
@@ -34,10 +35,10 @@ final class Churn {
     /** Loads the first rows as fast as the cluster takes them. Several crawlers may share the job. */
     void load(Crawler crawler) {
         RandomGenerator random = crawler.random();
-        for (long first = loaded.getAndAdd(LOAD_BATCH); first < plan.ownRows(); first = loaded.getAndAdd(LOAD_BATCH)) {
+        for (long first = loaded.getAndAdd(MAX_BATCH); first < plan.ownRows(); first = loaded.getAndAdd(MAX_BATCH)) {
             long now = Recorder.nowMicros();
-            List<Intent> batch = new ArrayList<>(LOAD_BATCH);
-            for (long index = first; index < Math.min(first + LOAD_BATCH, plan.ownRows()); index++) {
+            List<Intent> batch = new ArrayList<>(MAX_BATCH);
+            for (long index = first; index < Math.min(first + MAX_BATCH, plan.ownRows()); index++) {
                 batch.add(fetch(index, Operation.PUT, now - random.nextLong(Crawl.HISTORY.toNanos() / 1_000), random));
             }
             crawler.write(batch, _ -> now);
@@ -47,17 +48,16 @@ final class Churn {
     /** Writes at one crawler's share of the rate until the schedule ends. */
     void run(Crawler crawler, Schedule schedule) {
         RandomGenerator random = crawler.random();
-        double intervalMicros = 1e6 * plan.batch * plan.clients * plan.parts / plan.mutationsPerSecond;
+        double intervalMicros = 1e6 * plan.clients * plan.parts / plan.mutationsPerSecond;
         double phase = random.nextDouble();
-        LongUnaryOperator dueMicros =
-                write -> schedule.startMicros() + (long) ((phase + Math.floorDiv(write, plan.batch)) * intervalMicros);
+        LongUnaryOperator dueMicros = write -> schedule.startMicros() + (long) ((phase + write) * intervalMicros);
         long writes = 0;
         long wokeMicros = 0;
         while (schedule.awaitTurn(Math.max(dueMicros.applyAsLong(writes), wokeMicros + MIN_WAKE_INTERVAL_MICROS))) {
             wokeMicros = Recorder.nowMicros();
             long first = writes;
             List<Intent> batch = new ArrayList<>();
-            while (dueMicros.applyAsLong(writes) <= wokeMicros && batch.size() < Math.max(LOAD_BATCH, plan.batch)) {
+            while (dueMicros.applyAsLong(writes) <= wokeMicros && batch.size() < MAX_BATCH) {
                 long due = dueMicros.applyAsLong(writes++);
                 batch.add(next(due, random));
                 if (writes % WRITES_A_READ == 0) {

@@ -1,22 +1,21 @@
 package io.minitable.lab.workload;
 
 import io.minitable.client.MinitableClient;
-import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
-import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.lab.crawl.Crawl;
 import io.minitable.lab.history.Event;
 import io.minitable.lab.history.Event.Operation;
 import io.minitable.lab.history.Event.Outcome;
 import io.minitable.lab.history.Event.Page;
 import io.minitable.lab.history.Recorder;
+import io.minitable.lab.report.Measurements;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -116,31 +115,13 @@ final class Crawler implements AutoCloseable {
                 measurements.record(Measurements.POINT_READ, end, end - dueMicros);
                 if (covered.test(url)) {
                     recorder.record(new Event.SourceRead(
-                            Event.Keys.only(url),
-                            row.map(Crawler::seen).stream().toList(),
-                            start,
-                            end));
+                            Event.Keys.only(url), row.map(Crawl::seen).stream().toList(), start, end));
                 }
             } else {
                 measurements.count("point reads failed", 1);
             }
             readPermits.release();
         });
-    }
-
-    /** A row of the crawl table, as a history holds it. */
-    @SuppressWarnings("NullAway") // The workload writes no NULL.
-    static Event.Seen seen(Row row) {
-        List<@Nullable Object> values = row.values();
-        Page page = new Page(
-                (Long) values.get(7),
-                (String) values.get(1),
-                (String) values.get(2),
-                (String) values.get(3),
-                (Short) values.get(4),
-                (Integer) values.get(5),
-                Micros.of((Instant) values.get(6)));
-        return new Event.Seen((String) values.getFirst(), row.commitTimestamp(), page);
     }
 
     /** Waits for all that was sent. */

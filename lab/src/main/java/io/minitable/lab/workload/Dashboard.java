@@ -1,6 +1,7 @@
 package io.minitable.lab.workload;
 
 import io.minitable.core.Micros;
+import io.minitable.lab.crawl.Proportions;
 import io.minitable.lab.history.Panel;
 import io.minitable.lab.history.Panel.Dimension;
 import io.minitable.lab.history.Panel.Measure;

@@ -52,9 +52,6 @@ public final class Plan {
     @Option(names = "--rate", description = "Mutations a second, over all parts.")
     int mutationsPerSecond = 20_000;
 
-    @Option(names = "--batch", description = "Mutations that fall due together.")
-    int batch = 1;
-
     @Option(names = "--clients", description = "Java clients in this process, each with its own threads.")
     int clients = 2;
 
@@ -94,8 +91,7 @@ public final class Plan {
         if (!table.matches("[a-z_][a-z0-9_]*")) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("--table takes lower-case letters, digits and underscores");
         }
-        if (Collections.min(List.of(tablets, shards, coverOneIn, batch, clients, refreshSeconds, maxStalenessSeconds))
-                        < 1
+        if (Collections.min(List.of(tablets, shards, coverOneIn, clients, refreshSeconds, maxStalenessSeconds)) < 1
                 || Collections.min(List.of(mutationsPerSecond, analysts, probeMillis)) < 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("counts and intervals must be positive");
         }

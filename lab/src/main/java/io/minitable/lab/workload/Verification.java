@@ -6,6 +6,7 @@ import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.lab.crawl.Crawl;
 import io.minitable.lab.history.Event;
 import io.minitable.lab.history.Event.Keys;
 import io.minitable.lab.history.Recorder;
@@ -50,7 +51,7 @@ final class Verification {
                 List<Event.Seen> seen;
                 try (Stream<Row> rows = table.scan(new KeyRange(bound(keys.from()), bound(keys.to())))) {
                     seen = rows.filter(row -> covered.test(row.key().toString()))
-                            .map(Crawler::seen)
+                            .map(Crawl::seen)
                             .toList();
                 }
                 recorder.record(new Event.SourceRead(keys, seen, start, Recorder.nowMicros()));

@@ -2,6 +2,7 @@ package io.minitable.lab.workload;
 
 import com.google.common.base.Stopwatch;
 import io.minitable.core.SqlState;
+import io.minitable.lab.report.Report;
 import io.minitable.node.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.minitable.lab.writes;
 
+import io.minitable.lab.crawl.Crawl;
 import io.minitable.lab.servers.PostgresServer;
 import io.minitable.lab.servers.ReplicatedPostgres;
 import io.minitable.lab.servers.Sql;
-import io.minitable.lab.workload.Crawl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

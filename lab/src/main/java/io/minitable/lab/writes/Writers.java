@@ -1,6 +1,6 @@
 package io.minitable.lab.writes;
 
-import io.minitable.lab.workload.Crawl;
+import io.minitable.lab.crawl.Crawl;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

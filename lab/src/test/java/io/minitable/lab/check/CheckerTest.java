@@ -21,8 +21,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each test adds a few events to one right history. The write with timestamp t runs from second t to just after it. */
 class CheckerTest {
@@ -31,7 +36,7 @@ class CheckerTest {
     // Their hashes begin 51b5, 1d67 and, for the last, above 8000: so the 25% sample has only the second.
     private static final String KEPT = "com.example/";
     private static final String DELETED = "jp.例え/ページ";
-    private static final String UNSAMPLED = firstKeyInTheUpperHalf();
+    private static final String UNSAMPLED = firstKey(hash -> hash < 0);
 
     private static final Seen KEPT_FIRST = new Seen(KEPT, 1, page(100));
     private static final Seen DELETED_ROW = new Seen(DELETED, 2, page(200));
@@ -51,9 +56,9 @@ class CheckerTest {
             listing(stamp("25", 2, 3), DELETED_ROW),
             new Event.SourceRead(Keys.ALL, List.of(KEPT_SECOND, UNSAMPLED_ROW), 6 * SECOND, 6 * SECOND + 1)));
 
-    private static String firstKeyInTheUpperHalf() {
+    private static String firstKey(LongPredicate signedHash) {
         int number = 0;
-        while (Coverage.hash("org.example/" + number) >= 0) {
+        while (!signedHash.test(Coverage.hash("org.example/" + number))) {
             number++;
         }
         return "org.example/" + number;
@@ -179,6 +184,45 @@ class CheckerTest {
         assertFaults(List.of(Fault.WRONG_ESTIMATE), new Event.Estimate(right.stamp(), right.panel(), List.of()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"TOTAL_BYTES, 1002", "MEAN_BYTES, 250.001", "MEDIAN_BYTES, 300", "DISTINCT_HOSTS, 0"})
+    void everyOtherMeasureCanFailToo(Panel.Measure measure, double value) throws IOException {
+        assertFaults(List.of(Fault.WRONG_ESTIMATE), estimate(measure, value));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "4, true", "6, true", "8, false"})
+    void anUnknownWriteLeavesAnEstimateBetweenTheTwoPossibilities(double count, boolean right) throws IOException {
+
+        assertFaults(
+                right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
+                new Write(
+                        firstKey(hash -> hash >= 0), Operation.PUT, page(700), Outcome.UNKNOWN, 0, SECOND, 2 * SECOND),
+                estimate(Panel.Measure.COUNT, count));
+    }
+
+    /** The whole table then has two pages in English, and one each in German and French. */
+    @ParameterizedTest
+    @CsvSource({"eng deu, true", "eng fra, false", "deu fra, false", "eng, false", "eng deu fra, false"})
+    void aRankingHasItsTopGroupsAndAmongEqualsTheFirstByName(String languages, boolean right) throws IOException {
+        Panel topTwo =
+                new Panel(Panel.Dimension.LANG, Panel.Measure.COUNT, null, null, null, null, null, null, null, 2);
+        List<Group> groups = Stream.of(languages.split(" "))
+                .map(language -> new Group(language, language.equals("eng") ? 2 : 1))
+                .toList();
+        assertFaults(
+                right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
+                put(new Seen("de.example/", 7, new Page(7, "host", "deu", "text/html", 200, 1, 0))),
+                put(new Seen("fr.example/", 8, new Page(8, "host", "fra", "text/html", 200, 1, 0))),
+                new Event.Estimate(stamp("100", 8, 9), topTwo, groups));
+    }
+
+    @Test
+    void aWatermarkUnderTheReadersMinimumFails() throws IOException {
+        Stamp under = new Stamp("50", 5, 9_000, false, 10_000, 6, false, 7 * SECOND, 7 * SECOND + 1);
+        assertFaults(List.of(Fault.WATERMARK_WENT_BACK), listing(under, KEPT_SECOND));
+    }
+
     @Test
     void anAcknowledgedWriteThatTheSourceLostFails() throws IOException {
         assertFaults(List.of(Fault.MISSING_ROW), sourceRead(UNSAMPLED, 7));
@@ -222,9 +266,11 @@ class CheckerTest {
                 listing(stamp("100", 9, 9), KEPT_SECOND, UNSAMPLED_ROW));
     }
 
-    @Test
-    void aWriteThatWaitedTooLongFailsOnRequest() throws IOException {
-        record(new Write(KEPT, Operation.PUT, page(700), Outcome.APPLIED, 7, 7 * SECOND, 37 * SECOND));
+    @ParameterizedTest
+    @EnumSource
+    void aWriteThatWaitedTooLongFailsOnRequestWhateverItsOutcome(Outcome outcome) throws IOException {
+        Operation operation = outcome == Outcome.SKIPPED ? Operation.UPDATE : Operation.PUT;
+        record(new Write(DELETED, operation, page(700), outcome, 7, 7 * SECOND, 37 * SECOND));
 
         assertThat(Checker.of(List.of(dir), Checker.Scope.WHOLE_TABLE)
                         .requireWritesWithin(Duration.ofSeconds(10))

@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.crawl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

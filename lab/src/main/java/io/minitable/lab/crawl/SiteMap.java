@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.crawl;
 
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,15 +1,19 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.crawl;
 
+import io.minitable.client.Row;
 import io.minitable.core.Micros;
 import io.minitable.lab.history.Event.Keys;
 import io.minitable.lab.history.Event.Page;
+import io.minitable.lab.history.Event.Seen;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A made-up web, in which page number n always has the same address. Rows take about 300 bytes, and hosts have Zipf
@@ -43,7 +47,7 @@ public final class Crawl {
         this(seed, rows, 1);
     }
 
-    Crawl(long seed, long rows, int parts) {
+    public Crawl(long seed, long rows, int parts) {
         this.seed = new SplittableRandom(seed).nextLong();
         this.parts = parts;
         this.map = new SiteMap(this.seed, Math.clamp(rows / PAGES_A_HOST, 10, MAX_HOSTS));
@@ -99,6 +103,21 @@ public final class Crawl {
                 4, (short) page.status(), 5, page.bytes(), 6, Micros.toInstant(page.fetchedAt()), 7, page.version());
     }
 
+    /** A row of the crawl table, as a history holds it. */
+    @SuppressWarnings("NullAway") // The workload writes no NULL.
+    public static Seen seen(Row row) {
+        List<@Nullable Object> values = row.values();
+        Page page = new Page(
+                (Long) values.get(7),
+                (String) values.get(1),
+                (String) values.get(2),
+                (String) values.get(3),
+                (Short) values.get(4),
+                (Integer) values.get(5),
+                Micros.of((Instant) values.get(6)));
+        return new Seen((String) values.getFirst(), row.commitTimestamp(), page);
+    }
+
     private static byte[] digest(RandomGenerator random) {
         byte[] digest = new byte[20];
         random.nextBytes(digest);
@@ -119,7 +138,7 @@ public final class Crawl {
     }
 
     /** One part's keys, cut into this many ranges of about the same size. */
-    List<Keys> ranges(int part, int count) {
+    public List<Keys> ranges(int part, int count) {
         long all = (long) parts * count;
         return LongStream.range((long) part * count, (part + 1L) * count)
                 .mapToObj(cut -> new Keys(keyAt(cut, all), keyAt(cut + 1, all)))

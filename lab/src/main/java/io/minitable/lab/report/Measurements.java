@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.report;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -41,7 +41,7 @@ public final class Measurements {
     record Stored(Map<String, Long> counts, Map<String, Map<Long, byte[]>> durations) {}
 
     /** Files the duration under the second in which it ended. */
-    void record(String series, long endMicros, long durationMicros) {
+    public void record(String series, long endMicros, long durationMicros) {
         Histogram histogram = histogram(series, endMicros / 1_000_000);
         synchronized (histogram) {
             histogram.recordValue(Math.max(0, durationMicros));
@@ -54,11 +54,11 @@ public final class Measurements {
                 .computeIfAbsent(second, _ -> new Histogram(SIGNIFICANT_DIGITS));
     }
 
-    void count(String what, long amount) {
+    public void count(String what, long amount) {
         counts.computeIfAbsent(what, _ -> new LongAdder()).add(amount);
     }
 
-    void clear() {
+    public void clear() {
         durations.clear();
         counts.clear();
     }
@@ -96,17 +96,38 @@ public final class Measurements {
         return merged;
     }
 
+    /** Those of all the seconds together. */
     public Histogram total(String seriesPrefix) {
         Histogram total = new Histogram(SIGNIFICANT_DIGITS);
         bySecond(seriesPrefix).values().forEach(total::add);
         return total;
     }
 
+    /** Leaves out the first and the last second, which may be cut short, unless there is no other. */
+    double perSecond(String seriesPrefix) {
+        SortedMap<Long, Histogram> seconds = bySecond(seriesPrefix);
+        if (seconds.isEmpty()) {
+            return 0;
+        }
+        int edge = seconds.lastKey() - seconds.firstKey() > 1 ? 1 : 0;
+        long from = seconds.firstKey() + edge;
+        long until = seconds.lastKey() + 1 - edge;
+        long count = seconds.subMap(from, until).values().stream()
+                .mapToLong(Histogram::getTotalCount)
+                .sum();
+        return (double) count / (until - from);
+    }
+
+    /** Answers that were refused, failed or stale, and writes that failed or have no known outcome. */
+    public long misses() {
+        return counted(MISSED_ANSWERS) + counted(FAILED_WRITES);
+    }
+
     List<String> series() {
         return durations.keySet().stream().sorted().toList();
     }
 
-    void save(Path dir) throws IOException {
+    public void save(Path dir) throws IOException {
         Map<String, Map<Long, byte[]>> encoded = new HashMap<>();
         for (String series : series()) {
             Map<Long, byte[]> seconds = encoded.computeIfAbsent(series, _ -> new HashMap<>());

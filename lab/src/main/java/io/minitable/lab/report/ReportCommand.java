@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.report;
 
 import io.minitable.core.SqlState;
 import io.minitable.lab.history.History;

@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.report;
 
 import io.minitable.node.local.LocalNode;
 import java.time.Duration;
@@ -7,18 +7,18 @@ import java.util.List;
 import java.util.Map;
 
 /** Counts the CPU time that this process and a local cluster's use from now on. That of a process which dies is lost. */
-final class CpuMeter {
+public final class CpuMeter {
     private final List<LocalNode> nodes;
     private final Map<Long, Duration> atStart = new HashMap<>();
 
     private final Duration ownAtStart = used(ProcessHandle.current());
 
-    CpuMeter(List<LocalNode> nodes) {
+    public CpuMeter(List<LocalNode> nodes) {
         this.nodes = nodes;
         nodes.forEach(node -> node.process().ifPresent(process -> atStart.put(process.pid(), used(process))));
     }
 
-    void addTo(Measurements measurements) {
+    public void addTo(Measurements measurements) {
         measurements.count(
                 Measurements.GENERATOR_CPU_MILLIS,
                 used(ProcessHandle.current()).minus(ownAtStart).toMillis());

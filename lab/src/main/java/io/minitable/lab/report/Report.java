@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.report;
 
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Locale;
@@ -24,14 +24,8 @@ public final class Report {
         text.append('\n');
         run.counts().forEach((what, count) -> text.append(format("%-44s %,12d", what, count)));
         long writes = run.total(Measurements.WRITE).getTotalCount();
-        SortedMap<Long, Histogram> seconds = run.bySecond(Measurements.WRITE);
-        if (seconds.size() > 2) {
-            // The first and the last second may be cut short.
-            long first = seconds.firstKey() + 1;
-            long inner = seconds.subMap(first, seconds.lastKey()).values().stream()
-                    .mapToLong(Histogram::getTotalCount)
-                    .sum();
-            text.append(format("%-44s %,12d", "writes a second", inner / (seconds.lastKey() - first)));
+        if (writes > 0) {
+            text.append(format("%-44s %,12.0f", "writes a second", run.perSecond(Measurements.WRITE)));
         }
         long cpuMillis = run.counts().entrySet().stream()
                 .filter(count -> count.getKey().startsWith(Measurements.CPU_MILLIS))
@@ -67,7 +61,7 @@ public final class Report {
         return text.toString();
     }
 
-    static double millis(Histogram histogram, double percentile) {
+    public static double millis(Histogram histogram, double percentile) {
         return histogram.getValueAtPercentile(percentile) / 1_000.0;
     }
 

@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.crawl;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;

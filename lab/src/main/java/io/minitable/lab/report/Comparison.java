@@ -1,4 +1,4 @@
-package io.minitable.lab.workload;
+package io.minitable.lab.report;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -32,13 +32,13 @@ final class Comparison {
         // The first and the last second are cut short, so together they count as one.
         double seconds = active.isEmpty() ? Double.NaN : Math.max(1, active.lastKey() - active.firstKey());
         Histogram writes = run.total(Measurements.WRITE);
-        List<String> cells = new ArrayList<>(List.of(name, rounded(writes.getTotalCount() / seconds, 0)));
+        List<String> cells = new ArrayList<>(List.of(name, rounded(run.perSecond(Measurements.WRITE), 0)));
         cells.add(rounded(Report.millis(writes, 50), 1));
         cells.add(rounded(Report.millis(writes, 99), 1));
         ageSeries.forEach(series -> cells.add(rounded(Report.millis(run.total(series), 99), 0)));
         cells.add(rounded(Report.millis(run.total(Measurements.DASHBOARD), 99), 0));
         cells.add(rounded(Report.millis(run.total(Measurements.PANEL), 50), 1));
-        cells.add(Long.toString(run.counted(Measurements.MISSED_ANSWERS) + run.counted(Measurements.FAILED_WRITES)));
+        cells.add(Long.toString(run.misses()));
         ROLES.forEach(role -> cells.add(rounded(run.counted(Measurements.CPU_MILLIS + role) / 1_000.0 / seconds, 2)));
         return String.join(",", cells);
     }

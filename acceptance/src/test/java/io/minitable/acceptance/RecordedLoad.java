@@ -1,0 +1,68 @@
+package io.minitable.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.lab.check.Checker;
+import io.minitable.lab.check.Verdict;
+import io.minitable.lab.report.Measurements;
+import io.minitable.lab.workload.Plan;
+import io.minitable.lab.workload.Target;
+import io.minitable.lab.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+
+/** The main job, running on a test's cluster and recorded for the checker. */
+public final class RecordedLoad implements AutoCloseable {
+    private final Path history;
+    private final Workload workload;
+    private final Workload.Run run;
+    private boolean running = true;
+
+    /** Makes and fills the table, and starts the writers and the analysts. */
+    public RecordedLoad(TestCluster cluster, Plan plan, Path history) throws IOException, SQLException {
+        this.history = history;
+        this.workload = new Workload(Target.of(cluster.local()), plan, history);
+        workload.create();
+        workload.load();
+        this.run = workload.start();
+    }
+
+    public Measurements measurements() {
+        return run.measurements();
+    }
+
+    public long acknowledgedWrites() {
+        return measurements().total(Measurements.WRITE).getTotalCount();
+    }
+
+    /** Demands that no write has failed so far, and measures afresh. */
+    public void restartMeasurements() {
+        assertNoWriteFailed();
+        run.restartMeasurements();
+    }
+
+    /** Ends the load, and judges all that was recorded, with a last reading of the table and its samples. */
+    public Verdict assertPromisesKept() throws IOException, SQLException {
+        close();
+        workload.verify();
+        Verdict verdict = Checker.check(history);
+        assertThat(verdict.faults()).as("%s", verdict).isEmpty();
+        assertNoWriteFailed();
+        return verdict;
+    }
+
+    private void assertNoWriteFailed() {
+        assertThat(measurements().counted(Measurements.FAILED_WRITES))
+                .as("%s", measurements().counts())
+                .isZero();
+    }
+
+    @Override
+    public void close() throws IOException, SQLException {
+        if (running) {
+            running = false;
+            run.close();
+        }
+    }
+}
