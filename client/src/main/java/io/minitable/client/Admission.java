@@ -1,6 +1,7 @@
 package io.minitable.client;
 
 import io.minitable.core.SqlState;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** Bounds the memory of a client's unfinished writes. */
@@ -24,6 +25,15 @@ final class Admission {
     /** Waits for room. Every write ends within the client's timeout, so this does too. */
     void admit(Write write) {
         freeBytes.acquireUninterruptibly(cost(write));
+    }
+
+    /** Waits for room for all at once, since none can leave before all are given. Run the result to release it. */
+    Runnable admitAll(List<Write> writes) {
+        requireOpen();
+        int bytes =
+                (int) Math.min(maxBytes, writes.stream().mapToLong(this::cost).sum());
+        freeBytes.acquireUninterruptibly(bytes);
+        return () -> freeBytes.release(bytes);
     }
 
     void release(Write write) {

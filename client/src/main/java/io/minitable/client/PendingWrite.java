@@ -1,6 +1,7 @@
 package io.minitable.client;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A write on its way, and the future that waits for it. */
 final class PendingWrite {
@@ -11,7 +12,11 @@ final class PendingWrite {
     /** Its place in the request as first sent. */
     int position;
 
-    PendingWrite(Write write, long deadlineNanos) {
+    /** The writes that wait for it, if it was given in a chain. */
+    final @Nullable WriteChain chain;
+
+    PendingWrite(Write write, long deadlineNanos, @Nullable WriteChain chain) {
+        this.chain = chain;
         this.write = write;
         this.deadlineNanos = deadlineNanos;
     }

@@ -9,6 +9,7 @@ import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -97,6 +98,20 @@ public final class Table {
     /** Gives the writes together, so that those for one tablet share a request. Each succeeds or fails by itself. */
     public List<CompletableFuture<WriteResult>> writeAll(List<Write> writes) {
         return session.write(writes);
+    }
+
+    /**
+     * Applies the writes one after another, with rising timestamps. Neighbours in the list that share a tablet share a
+     * request. Those behind one that fails are not applied, and fail with it. Cancelling a write that has not been sent
+     * cancels those behind it too.
+     */
+    public List<CompletableFuture<WriteResult>> writeInOrder(List<Write> writes) {
+        return session.writeChain(writes, WriteRequest.Order.RISING);
+    }
+
+    /** As {@link #writeInOrder}, but those behind a write whose condition does not hold are not applied either. */
+    public List<CompletableFuture<WriteResult>> writeUntilMiss(List<Write> writes) {
+        return session.writeChain(writes, WriteRequest.Order.RISING_UNTIL_MISS);
     }
 
     /** Reads the row as it is now. */

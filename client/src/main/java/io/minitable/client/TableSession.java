@@ -6,6 +6,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.ControllerChannel;
@@ -55,7 +56,7 @@ final class TableSession {
                 admitted = new ArrayList<>();
                 admission.admit(write);
             }
-            PendingWrite pending = new PendingWrite(write, environment.loop().nanoTime() + timeout.toNanos());
+            PendingWrite pending = new PendingWrite(write, environment.loop().nanoTime() + timeout.toNanos(), null);
             admitted.add(pending);
             // The caller gets a copy, so that cancelling it cannot free the room of a write that is still on its way.
             results.add(pending.result.copy());
@@ -63,6 +64,12 @@ final class TableSession {
         }
         enqueue(admitted);
         return results;
+    }
+
+    List<CompletableFuture<WriteResult>> writeChain(List<Write> writes, WriteRequest.Order order) {
+        var chain = new WriteChain(writes, order, queues, environment.loop(), timeout, admission.admitAll(writes));
+        environment.loop().execute(chain::queueNext);
+        return chain.results();
     }
 
     private void enqueue(List<PendingWrite> writes) {

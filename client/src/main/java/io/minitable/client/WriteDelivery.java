@@ -34,7 +34,7 @@ final class WriteDelivery {
      *
      * @param finishedBelow no request for the same tablet with a lower sequence number will be sent again
      */
-    record Ticket(long sequence, long finishedBelow, long deadlineNanos) {}
+    record Ticket(long sequence, long finishedBelow, long deadlineNanos, WriteRequest.Order order) {}
 
     /**
      * Writes that are believed to share a tablet.
@@ -78,10 +78,31 @@ final class WriteDelivery {
                 part.attempts.locateThen(write.write.key(), () -> route(part), error -> fail(part, error));
                 return;
             }
+            if (ticket.order != WriteRequest.Order.TOGETHER && !byTablet.isEmpty() && !byTablet.containsKey(route)) {
+                routeInTurn(part, part.writes.indexOf(write));
+                return;
+            }
             byTablet.computeIfAbsent(route, _ -> new ArrayList<>()).add(write);
         }
         byTablet.forEach((route, writes) -> send(
                 route, byTablet.size() == 1 ? part : new Part(writes, part.firstSent, part.inDoubt, newAttempts())));
+    }
+
+    /** Keeps the order of writes whose tablet has split: those from {@code cut} on wait for the ones before them. */
+    private void routeInTurn(Part part, int cut) {
+        List<PendingWrite> writes = part.writes;
+        Part rest = new Part(writes.subList(cut, writes.size()), part.firstSent, part.inDoubt, newAttempts());
+        writes.get(cut - 1).result.whenComplete((result, failure) -> {
+            if (failure != null) {
+                fail(rest, MinitableException.from(failure));
+            } else if (WriteChain.stopsAt(ticket.order, result)) {
+                rest.writes.forEach(write -> write.result.complete(result));
+                finish(rest);
+            } else {
+                route(rest);
+            }
+        });
+        route(new Part(writes.subList(0, cut), part.firstSent, part.inDoubt, part.attempts));
     }
 
     private void send(Routes.Route route, Part part) {
@@ -92,7 +113,8 @@ final class WriteDelivery {
                 .setSequence(ticket.sequence)
                 .setFinishedBelow(ticket.finishedBelow)
                 .setAfterTimestamp(writer.latestTimestamp())
-                .setFirstSentTimestamp(part.firstSent);
+                .setFirstSentTimestamp(part.firstSent)
+                .setOrder(ticket.order);
         for (PendingWrite write : part.writes) {
             request.addMutations(write.write.toMutation(write.position));
         }

@@ -4,6 +4,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.WriteRequest.Order;
 import io.minitable.rpc.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -64,13 +65,37 @@ final class WriteQueues {
             hasTurn = false;
             dropExpired();
             if (routes.isWithinOneTablet(keys)) {
-                send(takeBatch());
+                if (!sendChain()) {
+                    send(takeBatch(), Order.TOGETHER);
+                }
             } else if (window.isEmpty()) {
                 divide();
             }
         }
 
-        private void send(List<PendingWrite> batch) {
+        /** Sends the first write with those behind it in its chain, if they fill a request as well as the queue would. */
+        private boolean sendChain() {
+            PendingWrite first = waiting.peek();
+            if (first == null || first.chain == null || window.holds(first.write.key())) {
+                return false;
+            }
+            int followers = first.chain.countFollowers(
+                    key -> keys.contains(key) && !window.holds(key),
+                    MAX_REQUEST_WRITES - 1,
+                    MAX_REQUEST_BYTES - first.write.bytes());
+            if (followers < waiting.size()) {
+                return false;
+            }
+            List<PendingWrite> run = new ArrayList<>(List.of(waiting.remove()));
+            while (run.size() <= followers) {
+                run.add(first.chain.take());
+            }
+            send(run, first.chain.order());
+            sendSoon();
+            return true;
+        }
+
+        private void send(List<PendingWrite> batch, Order order) {
             if (batch.isEmpty()) {
                 return;
             }
@@ -78,7 +103,7 @@ final class WriteQueues {
             RequestWindow.Request request = window.open(sequence, batch);
             Runnable stopTimer = turns.timeRequest();
             WriteDelivery.Ticket ticket =
-                    new WriteDelivery.Ticket(sequence, window.oldestSequence(), batch.getFirst().deadlineNanos);
+                    new WriteDelivery.Ticket(sequence, window.oldestSequence(), batch.getFirst().deadlineNanos, order);
             new WriteDelivery(environment, routes, writer, ticket, () -> {
                         stopTimer.run();
                         window.finish(request);

@@ -10,6 +10,7 @@ import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.Redirect;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -142,6 +144,72 @@ class WriteQueuesTest {
 
         assertThat(arrivals.get(3).request.getFinishedBelow())
                 .isGreaterThan(arrivals.get(1).request.getSequence());
+    }
+
+    private List<CompletableFuture<WriteResult>> untilMiss(String... keys) {
+        var results = table.writeUntilMiss(
+                Stream.of(keys).map(key -> Write.delete(table.key(key))).toList());
+        world.runFor(A_MOMENT);
+        return results;
+    }
+
+    private void answer(int arrival, WriteResponse.Builder response) {
+        arrivals.get(arrival).answer.complete(response.build());
+        world.runFor(A_MOMENT);
+    }
+
+    @Test
+    void writesInOrderShareARequestWithinATabletAndWaitBetweenTablets() {
+        var results = untilMiss("a1", "a2", "b1", "b2", "a3");
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a1", "a2"));
+
+        answer(0, WriteResponse.newBuilder().addAllCommitTimestamps(List.of(7L, 8L)));
+        assertThat(arrivals.get(1).request.getAfterTimestamp()).isEqualTo(8);
+        answer(1, WriteResponse.newBuilder().addAllCommitTimestamps(List.of(9L, 0L)));
+
+        assertThat(arrivals).hasSize(2);
+        assertThat(results).map(result -> result.resultNow().commitTimestamp()).containsExactly(7L, 8L, 9L, 0L, 0L);
+    }
+
+    @Test
+    void afterASplitTheWritesOfOneRequestGoInTurnUnderItsSequenceNumber() {
+        var results = untilMiss("a1", "a7", "a2", "a8", "b");
+        TabletRoute.Builder half =
+                TabletRoute.newBuilder().setTableId(1).setEpoch(1).addReplicas(server.self());
+        answer(
+                0,
+                WriteResponse.newBuilder()
+                        .setRedirect(Redirect.newBuilder()
+                                .addRoutes(half.setTabletId('a')
+                                        .setKeys(Messages.of(new KeyRange(Key.of("a"), Key.of("a5")))))
+                                .addRoutes(half.setTabletId(1)
+                                        .setKeys(Messages.of(new KeyRange(Key.of("a5"), Key.of("b")))))));
+        assertThat(arrivals).hasSize(2);
+        commit(1);
+        commit(2);
+        answer(3, WriteResponse.newBuilder().addCommitTimestamps(0));
+
+        assertThat(arrivals.subList(1, arrivals.size()))
+                .allMatch(part -> part.request.getSequence()
+                        == arrivals.getFirst().request.getSequence())
+                .map(Arrival::keys)
+                .containsExactly(List.of("a1"), List.of("a7"), List.of("a2"));
+        assertThat(results)
+                .map(result -> result.resultNow().applied())
+                .containsExactly(true, true, false, false, false);
+    }
+
+    @Test
+    void writesInOrderStayUnsentBehindOneThatFailsOrIsCancelled() {
+        var failed = untilMiss("a", "b");
+        arrivals.getFirst().answer.completeExceptionally(SqlState.DISK_FULL.error("full"));
+        var cancelled = untilMiss("c", "d", "e");
+        cancelled.get(1).cancel(false);
+        commit(1);
+
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a"), List.of("c"));
+        assertThat(failed.getLast()).isCompletedExceptionally();
+        assertThat(cancelled.getLast()).isCancelled();
     }
 
     @Test

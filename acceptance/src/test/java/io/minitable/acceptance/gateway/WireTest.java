@@ -58,6 +58,36 @@ class WireTest {
     }
 
     @Test
+    void writesThatArriveTogetherGetTheAnswersThatEachWouldAlone() throws Exception {
+        TestCluster.shared().execute("CREATE TABLE wire_batch (id integer PRIMARY KEY)");
+        String bind = "B\0\0\0\0\0\0" + NO_FORMATS;
+        String execute = "E\0\0\0\0\0";
+        String insert = "INSERT INTO wire_batch VALUES (%d);";
+        List<String> messages = List.of(
+                "P\0" + insert.formatted(1) + "\0\0\0",
+                bind,
+                execute,
+                "P\0" + insert.formatted(2) + "\0\0\0",
+                bind,
+                "DP\0",
+                execute,
+                bind,
+                execute,
+                "P\0" + insert.formatted(3) + "\0\0\0",
+                bind,
+                execute,
+                "S",
+                "Q" + insert.repeat(4).formatted(4, 5, 1, 6) + "\0");
+
+        Answers answers = exchange(bytes(messages));
+
+        assertThat(answers.types()).endsWith("KZ" + "12C" + "12nC" + "2EZ" + "CCEZ");
+        assertThat(answers.sqlStates()).containsExactly("40003", "40003");
+        assertThat(TestCluster.shared().value("SELECT string_agg(id::text, ' ' ORDER BY _commit_ts) FROM wire_batch"))
+                .isEqualTo("1 2 4 5");
+    }
+
+    @Test
     void damagedConversationsEndWithoutAnInternalErrorOrAHang() throws Exception {
         Random random = new Random(1);
         Set<String> sqlStates = new TreeSet<>();

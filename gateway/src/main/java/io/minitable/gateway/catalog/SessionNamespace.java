@@ -20,10 +20,17 @@ public final class SessionNamespace implements Namespace {
     private final Catalog catalog;
     private final SessionView view;
     private final Instant created = Instant.now();
+    private boolean hasRoutines = true;
 
     public SessionNamespace(Services services, SessionState session, Catalog catalog, Cancellation cancellation) {
         this.catalog = catalog;
         this.view = new SessionView(services, session, cancellation);
+    }
+
+    /** Makes this a namespace in which binding has no effects. Routines have some, such as {@code set_config}. */
+    public Namespace withoutRoutines() {
+        hasRoutines = false;
+        return this;
     }
 
     @Override
@@ -43,6 +50,9 @@ public final class SessionNamespace implements Namespace {
 
     @Override
     public List<Routine> routines(Name name) {
+        if (!hasRoutines) {
+            return List.of();
+        }
         if (Schema.MINITABLE.sqlName().equals(name.schema())) {
             return ClusterTables.routines(name.name(), view);
         }

@@ -3,7 +3,9 @@ package io.minitable.gateway.session;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.wire.Formats;
+import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Message;
+import io.minitable.gateway.wire.MessageParser;
 import io.minitable.gateway.wire.Output;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.parse.Parser;
@@ -12,6 +14,7 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +37,14 @@ final class Conversation {
         this.dispatcher = dispatcher;
     }
 
-    void answer(Message message) {
-        switch (message) {
+    void answer(Frame frame) {
+        if (frame.type() == Frame.PARSE || frame.type() == Frame.BIND) {
+            var pipeline = new Pipeline(frame, session.connection(), this, prepared, portals);
+            if (pipeline.isBatch() && WriteSeries.run(dispatcher, pipeline::next) > 0) {
+                return;
+            }
+        }
+        switch (MessageParser.parse(frame)) {
             case Message.Query query -> runAll(query.sql());
             case Message.Parse parse -> parse(parse);
             case Message.Bind bind -> bind(bind);
@@ -51,30 +60,51 @@ final class Conversation {
         if (statements.isEmpty()) {
             output.signal(Output.Signal.EMPTY_QUERY);
         }
-        for (Statement statement : statements) {
-            Formats formats = statement instanceof Statement.Fetch fetch
-                    ? portals.find(fetch.cursor()).map(Portal::formats).orElse(Formats.TEXT)
-                    : Formats.TEXT;
-            try (Portal portal = new Portal(statement, Parameters.NONE, formats, null)) {
-                execute(portal, 0, true);
+        for (int done = 0; done < statements.size(); ) {
+            List<Statement> rest = statements.subList(done, statements.size());
+            int together = rest.size() > 1 ? runTogether(rest.iterator()) : 0;
+            if (together == 0) {
+                runAlone(rest.getFirst());
             }
+            done += Math.max(1, together);
+        }
+    }
+
+    private int runTogether(Iterator<Statement> statements) {
+        return WriteSeries.run(
+                dispatcher,
+                () -> statements.hasNext()
+                        ? new WriteSeries.Candidate(
+                                new Portal(statements.next(), Parameters.NONE, Formats.TEXT, null),
+                                output::commandComplete)
+                        : null);
+    }
+
+    private void runAlone(Statement statement) {
+        Formats formats = statement instanceof Statement.Fetch fetch
+                ? portals.find(fetch.cursor()).map(Portal::formats).orElse(Formats.TEXT)
+                : Formats.TEXT;
+        try (Portal portal = new Portal(statement, Parameters.NONE, formats, null)) {
+            execute(portal, 0, true);
         }
     }
 
     private void parse(Message.Parse parse) {
+        prepared.add(parse.name(), prepare(parse));
+        output.signal(Output.Signal.PARSE_COMPLETE);
+    }
+
+    Prepared prepare(Message.Parse parse) {
         List<Statement> statements = Parser.parse(parse.sql());
         if (statements.size() > 1) {
             throw SqlState.SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement");
         }
         List<PgType> declared =
                 parse.parameterOids().stream().map(Conversation::parameterType).toList();
-        prepared.add(
-                parse.name(),
-                statements.isEmpty()
-                        ? new Prepared(null, declared, null, 0)
-                        : dispatcher.prepare(
-                                statements.getFirst(), declared, parse.sql().length()));
-        output.signal(Output.Signal.PARSE_COMPLETE);
+        return statements.isEmpty()
+                ? new Prepared(null, declared, null, 0)
+                : dispatcher.prepare(
+                        statements.getFirst(), declared, parse.sql().length());
     }
 
     private static PgType parameterType(int oid) {
@@ -86,7 +116,15 @@ final class Conversation {
     }
 
     private void bind(Message.Bind bind) {
-        Prepared statement = prepared.get(bind.statement());
+        long sizeBytes = 0;
+        for (byte[] bytes : bind.parameters()) {
+            sizeBytes += VALUE_OVERHEAD_BYTES + (bytes == null ? 0 : bytes.length);
+        }
+        portals.add(bind.portal(), portalOf(bind, prepared.get(bind.statement())), false, sizeBytes);
+        output.signal(Output.Signal.BIND_COMPLETE);
+    }
+
+    Portal portalOf(Message.Bind bind, Prepared statement) {
         List<PgType> types = statement.parameterTypes();
         if (bind.parameters().size() != types.size()) {
             throw SqlState.PROTOCOL_VIOLATION.error("bind message supplies %d parameters, but the statement requires %d"
@@ -98,16 +136,11 @@ final class Conversation {
         }
         ZoneId zone = session.settings().zone();
         List<@Nullable Object> values = new ArrayList<>(types.size());
-        long sizeBytes = 0;
         for (int i = 0; i < types.size(); i++) {
-            byte[] bytes = bind.parameters().get(i);
-            values.add(bind.parameterFormats().decode(i, types.get(i), bytes, zone));
-            sizeBytes += VALUE_OVERHEAD_BYTES + (bytes == null ? 0 : bytes.length);
+            values.add(bind.parameterFormats()
+                    .decode(i, types.get(i), bind.parameters().get(i), zone));
         }
-        Portal portal =
-                new Portal(statement.statement(), new Parameters(types, values), bind.resultFormats(), statement);
-        portals.add(bind.portal(), portal, false, sizeBytes);
-        output.signal(Output.Signal.BIND_COMPLETE);
+        return new Portal(statement.statement(), new Parameters(types, values), bind.resultFormats(), statement);
     }
 
     private void describe(Message.Describe describe) {

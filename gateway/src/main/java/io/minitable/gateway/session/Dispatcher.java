@@ -2,6 +2,7 @@ package io.minitable.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.admin.Definitions;
@@ -16,8 +17,10 @@ import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.statement.Transaction;
+import io.minitable.gateway.write.LoneWrite;
 import io.minitable.gateway.write.Writes;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.syntax.Query;
@@ -26,7 +29,9 @@ import io.minitable.sql.value.PgType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Plans each statement with the class for its kind, and runs it where it can be cancelled. */
@@ -94,6 +99,26 @@ final class Dispatcher {
             portals.discard(portal);
             throw failure;
         }
+    }
+
+    /** The statement as one mutation, if it is one. It has had no effect, so it may still be run in the ordinary way. */
+    Optional<LoneWrite> asLoneWrite(Portal portal) {
+        if (!(portal.statement() instanceof Statement.Write write)) {
+            return Optional.empty();
+        }
+        Namespace namespace = new SessionNamespace(
+                        services, session, services.cluster().catalog(), portal.cancellation())
+                .withoutRoutines();
+        return Writes.asLoneWrite(
+                write, portal.parameters(), new StatementContext(services, session, namespace, portal.cancellation()));
+    }
+
+    /** Waits, where it can be cancelled, for a statement that was sent ahead. See {@link LoneWrite#awaitTag}. */
+    Optional<String> awaitTag(Portal portal, LoneWrite write, CompletableFuture<WriteResult> outcome) {
+        Optional<String> tag =
+                activity.run(portal.cancellation(), session.settings().changeTimeout(), () -> write.awaitTag(outcome));
+        tag.ifPresent(_ -> services.meters().statements().increment());
+        return tag;
     }
 
     Plan plan(Statement statement, Parameters parameters, StatementContext context) {

@@ -8,7 +8,6 @@ import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.wire.Disconnected;
 import io.minitable.gateway.wire.Frame;
-import io.minitable.gateway.wire.MessageParser;
 import io.minitable.gateway.wire.Output;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -87,7 +86,7 @@ final class Session {
 
     private void answer(Frame frame) {
         try {
-            conversation.answer(MessageParser.parse(frame));
+            conversation.answer(frame);
         } catch (Disconnected gone) {
             throw gone;
         } catch (RuntimeException failure) {

@@ -29,7 +29,7 @@ public final class Interpreter {
     }
 
     /** The rows of {@code VALUES} or of a {@code SELECT} without {@code FROM}, if they can be computed here. */
-    static Optional<List<@Nullable Object[]>> constantRows(Relation relation) {
+    public static Optional<List<@Nullable Object[]>> constantRows(Relation relation) {
         List<List<Scalar>> rows = switch (relation) {
             case Relation.Values values -> values.rows();
             case Relation.Project project

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /** A client's socket as its session's thread sees it: blocking, and bounded both ways. */
 public final class Connection {
@@ -77,6 +78,11 @@ public final class Connection {
         queuedBytes -= frame.sizeBytes() + FRAME_OVERHEAD_BYTES;
         channel.config().setAutoRead(queuedBytes < MAX_QUEUED_BYTES);
         return frame;
+    }
+
+    /** The first of the frames that have arrived, which stay for {@link #next} to take. */
+    public synchronized List<Frame> peek(int maxFrames) {
+        return frames.stream().limit(maxFrames).toList();
     }
 
     synchronized void received(Frame frame) {

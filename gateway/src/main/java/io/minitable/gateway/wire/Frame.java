@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public final class Frame {
     public static final char STARTUP = 0;
     public static final char QUERY = 'Q';
+    public static final char PARSE = 'P';
+    public static final char BIND = 'B';
+    public static final char EXECUTE = 'E';
     public static final char SYNC = 'S';
     public static final char FLUSH = 'H';
     public static final char TERMINATE = 'X';

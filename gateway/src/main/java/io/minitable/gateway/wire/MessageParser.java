@@ -11,8 +11,8 @@ public final class MessageParser {
         Fields fields = new Fields(frame);
         Message message = switch (frame.type()) {
             case Frame.QUERY -> new Message.Query(fields.string());
-            case 'P' -> new Message.Parse(fields.string(), fields.string(), fields.list(fields::int32));
-            case 'B' ->
+            case Frame.PARSE -> new Message.Parse(fields.string(), fields.string(), fields.list(fields::int32));
+            case Frame.BIND ->
                 new Message.Bind(
                         fields.string(),
                         fields.string(),
@@ -20,7 +20,7 @@ public final class MessageParser {
                         fields.<byte @Nullable []>list(fields::value),
                         formats(fields));
             case 'D' -> new Message.Describe(target(fields), fields.string());
-            case 'E' -> new Message.Execute(fields.string(), fields.int32());
+            case Frame.EXECUTE -> new Message.Execute(fields.string(), fields.int32());
             case 'C' -> new Message.Close(target(fields), fields.string());
             case Frame.FLUSH -> new Message.Flush();
             case Frame.FUNCTION_CALL ->

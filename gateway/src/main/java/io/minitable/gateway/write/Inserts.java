@@ -4,17 +4,20 @@ import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.gateway.statement.Interpreter;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +56,34 @@ final class Inserts {
         }
     }
 
-    private long upsert(BoundWrite.OnConflict conflict, Spool changes) {
-        RowChanges fromRows =
-                new RowChanges(context, write, conflict.condition(), conflict.assignments(), conflict.excluded());
-        boolean onlyCopies = !fromRows.needsImage()
-                && conflict.condition().equals(Scalar.Constant.TRUE)
+    /** The one change that the statement comes to, if it has one row of constants and needs no read. */
+    Optional<Change> loneChange() {
+        if (insert.source() instanceof Relation.Values values && values.rows().size() > 1) {
+            return Optional.empty();
+        }
+        BoundWrite.OnConflict conflict = insert.onConflict();
+        return Interpreter.constantRows(insert.source()).map(rows -> {
+            List<@Nullable Object> row = Arrays.asList(rows.getFirst());
+            Change insertion = NewRows.insertion(schema, row);
+            if (conflict == null || conflict.assignments().isEmpty()) {
+                return insertion;
+            }
+            return onlyCopies(conflict) ? merge(insertion.key(), row, conflict.assignments()) : null;
+        });
+    }
+
+    /** Whether DO UPDATE always sets columns to just what was proposed for them. */
+    private static boolean onlyCopies(BoundWrite.OnConflict conflict) {
+        return conflict.condition().equals(Scalar.Constant.TRUE)
                 && conflict.assignments().stream()
                         .allMatch(
                                 each -> each.value().equals(conflict.excluded().get(each.column())));
+    }
+
+    private long upsert(BoundWrite.OnConflict conflict, Spool changes) {
+        RowChanges fromRows =
+                new RowChanges(context, write, conflict.condition(), conflict.assignments(), conflict.excluded());
+        boolean onlyCopies = !fromRows.needsImage() && onlyCopies(conflict);
         try (Spool toRead = new Spool(context.services().spools());
                 SeenKeys keys = new SeenKeys(context.services().memory())) {
             forEachRow(row -> {

@@ -67,6 +67,12 @@ final class Sender {
         }
     }
 
+    /** Accounts for a change that the caller has sent, and returns the number of rows written. */
+    long awaitSent(Change change, CompletableFuture<WriteResult> outcome) {
+        settle(new Flight(List.of(change), List.of(outcome)));
+        return written;
+    }
+
     private Flight launch(List<Change> changes) {
         context.cancellation().check();
         return new Flight(

@@ -1,6 +1,7 @@
 package io.minitable.gateway.write;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.Key;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;
@@ -21,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT, UPDATE and DELETE, and picks the cheapest way that is right. */
@@ -43,36 +46,77 @@ public final class Writes {
         return new Plan(write.parameterTypes(), columns, () -> new Writes(context, write).run());
     }
 
+    /** The statement as one mutation, if it is one. Nothing is read or written. */
+    public static Optional<LoneWrite> asLoneWrite(
+            Statement.Write statement, Parameters parameters, StatementContext context) {
+        BoundWrite write = Binder.bindWrite(statement, context.namespace(), parameters);
+        return write.returning().isEmpty() ? new Writes(context, write).asLoneWrite() : Optional.empty();
+    }
+
+    private Optional<LoneWrite> asLoneWrite() {
+        requireAllowed();
+        Optional<Change> change = switch (write.action()) {
+            case BoundWrite.Insert insert -> new Inserts(context, write, insert, returning::add).loneChange();
+            case BoundWrite.Update update -> loneChange(update.condition(), update.assignments());
+            case BoundWrite.Delete delete -> loneChange(delete.condition(), List.of());
+        };
+        boolean failsOnMiss = write.action() instanceof BoundWrite.Insert insert && insert.onConflict() == null;
+        return change.map(
+                only -> new LoneWrite(context, context.source(write.table()), only, failsOnMiss, tagPrefix()));
+    }
+
+    private Optional<Change> loneChange(Scalar condition, List<BoundWrite.Assignment> assignments) {
+        KeySelection picked = keysOf(condition);
+        return picked.isPoints() && picked.ranges().size() == 1
+                ? withoutReading(picked, assignments, new RowChanges(context, write, condition, assignments, List.of()))
+                        .map(change -> change.apply(picked.keys().getFirst()))
+                : Optional.empty();
+    }
+
     private Result run() {
-        String command = write.action().getClass().getSimpleName().toUpperCase(Locale.ROOT);
-        context.session().requireMayChange(Privilege.WRITER, command);
-        WriteGuard.check(write, context.session().settings().reads().sample());
+        requireAllowed();
         try {
-            String counts = switch (write.action()) {
-                case BoundWrite.Insert insert -> " 0 " + new Inserts(context, write, insert, returning::add).run();
-                case BoundWrite.Update update -> " " + change(update.condition(), update.assignments());
-                case BoundWrite.Delete delete -> " " + change(delete.condition(), List.of());
+            long rows = switch (write.action()) {
+                case BoundWrite.Insert insert -> new Inserts(context, write, insert, returning::add).run();
+                case BoundWrite.Update update -> change(update.condition(), update.assignments());
+                case BoundWrite.Delete delete -> change(delete.condition(), List.of());
             };
-            return new Result(returning, sent -> command + counts);
+            return new Result(returning, sent -> tagPrefix() + rows);
         } catch (RuntimeException failure) {
             returning.close();
             throw failure;
         }
     }
 
+    private void requireAllowed() {
+        context.session().requireMayChange(Privilege.WRITER, command());
+        WriteGuard.check(write, context.session().settings().reads().sample());
+    }
+
+    private String command() {
+        return write.action().getClass().getSimpleName().toUpperCase(Locale.ROOT);
+    }
+
+    /** The command tag, up to the number of rows. */
+    private String tagPrefix() {
+        return command() + (write.action() instanceof BoundWrite.Insert ? " 0 " : " ");
+    }
+
+    private KeySelection keysOf(Scalar condition) {
+        return KeySelection.of(write.table().schema(), write.target().columns(), Scalars.conjuncts(condition));
+    }
+
     private long change(Scalar condition, List<BoundWrite.Assignment> assignments) {
         RowChanges fromRows = new RowChanges(context, write, condition, assignments, List.of());
-        KeySelection picked =
-                KeySelection.of(write.table().schema(), write.target().columns(), Scalars.conjuncts(condition));
+        KeySelection picked = keysOf(condition);
         try (Spool changes = new Spool(context.services().spools())) {
             if (!picked.isPoints()) {
                 fromRows.scan(changes::add);
                 return send(changes, fromRows);
             }
-            Map<Integer, @Nullable Object> constants = constants(assignments);
-            OptionalLong ifTimestamp = timestampCondition(picked.residual());
-            if (ifTimestamp.isPresent() && constants.size() == assignments.size() && !fromRows.needsImage()) {
-                picked.keys().forEach(key -> changes.add(fromRows.change(key, constants, ifTimestamp.getAsLong())));
+            Optional<Function<Key, Change>> blind = withoutReading(picked, assignments, fromRows);
+            if (blind.isPresent()) {
+                picked.keys().stream().map(blind.get()).forEach(changes::add);
                 return send(changes, Sender.Revision.DROP);
             }
             try (Spool toRead = new Spool(context.services().spools())) {
@@ -80,6 +124,16 @@ public final class Writes {
                 return fromRows.readAndSend(toRead, changes, returning::add);
             }
         }
+    }
+
+    /** Makes the change for one of the picked keys, if that takes nothing from its row. */
+    private Optional<Function<Key, Change>> withoutReading(
+            KeySelection picked, List<BoundWrite.Assignment> assignments, RowChanges fromRows) {
+        Map<Integer, @Nullable Object> constants = constants(assignments);
+        OptionalLong ifTimestamp = timestampCondition(picked.residual());
+        return ifTimestamp.isPresent() && constants.size() == assignments.size() && !fromRows.needsImage()
+                ? Optional.of(key -> fromRows.change(key, constants, ifTimestamp.getAsLong()))
+                : Optional.empty();
     }
 
     /** Leaves out a forbidden NULL, which is an error only if there turns out to be a row. */

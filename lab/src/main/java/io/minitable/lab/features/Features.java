@@ -25,7 +25,10 @@ final class Features {
     private static final Set<Side> BOTH_SQL = EnumSet.of(Side.SQL, Side.POSTGRES);
     private static final int CROWD = 16;
     private static final int BATCH_ROWS = 100;
-    private static final long NEW_IDS_A_FEATURE = 1L << 40;
+    private static final long NEW_IDS_A_FEATURE = 1_000_000_000_000L;
+
+    /** The step between ids that gives each row another account, and so spreads a batch over the keys. */
+    private static final int SCATTERED = Orders.ROWS_AN_ACCOUNT;
 
     private final Stage stage;
     private final Orders orders;
@@ -90,10 +93,23 @@ final class Features {
 
     private List<Feature> writes() {
         return List.of(
-                inserts("insert", 1, calls, 1, Shop.Batching.ONE_STATEMENT),
-                inserts("insert, 16 clients", CROWD, 8 * calls, 1, Shop.Batching.ONE_STATEMENT),
-                inserts("insert 100 rows", 1, calls / 5, BATCH_ROWS, Shop.Batching.ONE_STATEMENT),
-                inserts("batch of 100 inserts", 1, calls / 50, BATCH_ROWS, Shop.Batching.STATEMENT_A_ROW),
+                inserts("insert", 1, calls, 1, SCATTERED, Shop.Batching.ONE_STATEMENT),
+                inserts("insert, 16 clients", CROWD, 8 * calls, 1, SCATTERED, Shop.Batching.ONE_STATEMENT),
+                inserts("insert 100 rows", 1, calls / 5, BATCH_ROWS, SCATTERED, Shop.Batching.ONE_STATEMENT),
+                inserts(
+                        "batch of 100 inserts, one account",
+                        1,
+                        calls / 5,
+                        BATCH_ROWS,
+                        1,
+                        Shop.Batching.STATEMENT_A_ROW),
+                inserts(
+                        "batch of 100 inserts, scattered",
+                        1,
+                        calls / 50,
+                        BATCH_ROWS,
+                        SCATTERED,
+                        Shop.Batching.STATEMENT_A_ROW),
                 edits("UPDATE n = n + 1", Shop.Edit.ADD_ONE),
                 edits("UPDATE x = sqrt(x)", Shop.Edit.ROOT_OF_WEIGHT),
                 repeated("UPDATE all rows", 1, 1, ORDERS, (shop, _) -> shop.addOneToAll()),
@@ -133,7 +149,7 @@ final class Features {
         return new SplittableRandom(orders.seed() ^ number).nextLong(large.rows());
     }
 
-    private Feature inserts(String name, int clients, int count, int rows, Shop.Batching batching) {
+    private Feature inserts(String name, int clients, int count, int rows, int idStep, Shop.Batching batching) {
         long first = firstNewId += NEW_IDS_A_FEATURE;
         return repeated(
                 name,
@@ -141,9 +157,8 @@ final class Features {
                 count,
                 ORDERS,
                 (shop, number) -> shop.insert(
-                        // Each row is for another account, so a batch is spread over the keys.
                         LongStream.range(number * rows, (number + 1) * rows)
-                                .mapToObj(index -> orders.row(first + index * Orders.ROWS_AN_ACCOUNT))
+                                .mapToObj(index -> orders.row(first + index * idStep))
                                 .toList(),
                         batching));
     }

@@ -117,6 +117,9 @@ public final class WriteService {
             // Worth a retry: the cluster's clock may have leapt, and this node not have heard yet.
             throw SqlState.UNAVAILABLE.error("timestamp " + latest + " is ahead of this node's clock");
         }
+        if (request.getOrder() == WriteRequest.Order.UNRECOGNIZED) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error("writes in order " + request.getOrderValue() + " are not known");
+        }
         for (Mutation mutation : request.getMutationsList()) {
             if (mutation.getKind() == Mutation.Kind.UNRECOGNIZED) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error(

@@ -79,7 +79,10 @@ final class EntryWrites {
         for (int i = 0; i < keys.size(); i++) {
             Mutation mutation = write.getMutations(i);
             Long result = earlier.isEmpty() ? null : earlier.get(mutation.getPosition());
-            if (result == null) {
+            if (i > 0 && write.getOrder() == WriteRequest.Order.RISING_UNTIL_MISS && results.getLast() == 0) {
+                result = 0L;
+            } else if (result == null) {
+                timestamp += i > 0 && write.getOrder() != WriteRequest.Order.TOGETHER ? 1 : 0;
                 Change change = evaluate(mutation, keys.get(i), timestamp);
                 if (change != null && !add(change)) {
                     discardFrom(firstChange);

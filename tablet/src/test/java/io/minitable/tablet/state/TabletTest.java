@@ -56,6 +56,22 @@ class TabletTest {
     }
 
     @Test
+    void mutationsInOrderHaveRisingTimestampsAndMayStopAtAMiss() {
+        WriteRequest rising = request(1, 1, put(1, "a"), delete(2), put(3, "a"), delete(1)).toBuilder()
+                .setOrder(WriteRequest.Order.RISING)
+                .build();
+        WriteRequest untilMiss = request(1, 2, put(4, "a"), put(5, "a"), delete(2), delete(3)).toBuilder()
+                .setOrder(WriteRequest.Order.RISING_UNTIL_MISS)
+                .build();
+
+        assertThat(driver.write(100, rising)).containsExactly(100L, 0L, 102L, 103L);
+        assertThat(driver.write(0, untilMiss)).containsExactly(104L, 105L, 0L, 0L);
+        driver.write(0, request(2, 1, put(2, "a")));
+        assertThat(driver.write(0, untilMiss)).containsExactly(104L, 105L, 0L, 0L);
+        assertThat(driver.valueOf(3)).isEqualTo(value("a"));
+    }
+
+    @Test
     void aWriteCommitsAboveTheLatestTimestampOfItsConnection() {
         assertThat(driver.write(
                         10,

@@ -1,0 +1,152 @@
+package io.minitable.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Single-row statements that are sent together must behave as if each had waited for the one before. */
+class BatchesTest {
+    @AutoClose
+    private Sql sql;
+
+    @BeforeEach
+    void connect() throws SQLException {
+        sql = Sql.connect(0);
+    }
+
+    private void create(String table) throws SQLException {
+        sql.run("CREATE TABLE " + table + " (id integer PRIMARY KEY, n integer) WITH (tablet_splits = '{100,200}')");
+    }
+
+    /** Runs the statement with each id, and its place among them. */
+    private int[] batch(String statement, int... ids) throws SQLException {
+        try (PreparedStatement prepared = sql.connection().prepareStatement(statement)) {
+            for (int i = 0; i < ids.length; i++) {
+                prepared.setInt(1, ids[i]);
+                prepared.setInt(2, i);
+                prepared.addBatch();
+            }
+            return prepared.executeBatch();
+        }
+    }
+
+    private int[] unprepared(String... statements) throws SQLException {
+        try (Statement batch = sql.connection().createStatement()) {
+            for (String statement : statements) {
+                batch.addBatch(statement);
+            }
+            return batch.executeBatch();
+        }
+    }
+
+    private void assertTimestampsRise(String table, int rows) throws SQLException {
+        assertThat(List.of(sql.rows("SELECT _commit_ts FROM " + table + " ORDER BY n")
+                        .split(" ", -1)))
+                .map(Long::valueOf)
+                .hasSize(rows)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void timestampsRiseWithinAndAcrossTablets() throws SQLException {
+        create("b_rising");
+        int[] ids = IntStream.range(0, 300).map(i -> i * 37 % 300).toArray();
+
+        assertThat(batch("INSERT INTO b_rising VALUES (?, ?)", ids))
+                .hasSize(300)
+                .containsOnly(1);
+
+        assertTimestampsRise("b_rising", 300);
+    }
+
+    @Test
+    void nothingIsWrittenAfterTheFirstError() throws SQLException {
+        create("b_errors");
+        String insert = "INSERT INTO b_errors VALUES (?, 10 / (4 - ?))";
+        sql.run("INSERT INTO b_errors VALUES (1, 0)");
+
+        Sql.fails("23505", () -> batch(insert, 1, 2, 150));
+        Sql.fails("40003", () -> batch(insert, 3, 1, 4, 151));
+        Sql.fails("40003", () -> batch(insert, 5, 152, 152, 6));
+        Sql.fails("40003", () -> batch(insert, 10, 11, 12, 13, 14, 15));
+        Sql.fails(
+                "40003",
+                () -> unprepared(
+                        "INSERT INTO b_errors VALUES (20)",
+                        "INSERT INTO b_errors VALUES (NULL)",
+                        "INSERT INTO b_errors VALUES (21)"));
+
+        assertThat(sql.rows("SELECT id FROM b_errors ORDER BY id")).isEqualTo("1 3 5 10 11 12 13 20 152");
+    }
+
+    @Test
+    void eachStatementSeesThoseBeforeItAndHasItsOwnCount() throws SQLException {
+        create("b_counts");
+
+        assertThat(batch("INSERT INTO b_counts VALUES (?, ?) ON CONFLICT DO NOTHING", 1, 1, 2, 150, 2, 3))
+                .containsExactly(1, 0, 1, 1, 0, 1);
+        assertThat(batch("INSERT INTO b_counts VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = excluded.n", 3, 4, 3))
+                .containsExactly(1, 1, 1);
+        assertThat(unprepared(
+                        "DELETE FROM b_counts WHERE id = 1",
+                        "DELETE FROM b_counts WHERE id = 1",
+                        "UPDATE b_counts SET n = 7 WHERE id = 1",
+                        "INSERT INTO b_counts VALUES (1, 8)",
+                        "UPDATE b_counts SET n = 20 WHERE id = 2",
+                        "UPDATE b_counts SET n = n + 1 WHERE id = 2",
+                        "INSERT INTO b_counts VALUES (5, (SELECT n FROM b_counts WHERE id = 2))"))
+                .containsExactly(1, 0, 0, 1, 1, 1, 1);
+
+        assertThat(sql.rows("SELECT * FROM b_counts ORDER BY id")).isEqualTo("1|8 2|21 3|2 4|1 5|21 150|3");
+    }
+
+    @Test
+    void aBatchIsRefusedInABlockAndFollowsATruncateByAnotherGateway() throws SQLException {
+        create("b_truncated");
+        String insert = "INSERT INTO b_truncated VALUES (?, ?)";
+        sql.run("BEGIN");
+        Sql.fails("0A000", () -> batch(insert, 1, 2, 3));
+        sql.run("ROLLBACK");
+        try (Sql other = Sql.connect(1)) {
+            for (int round = 0; round < 5; round++) {
+                assertThat(batch(insert, 1, 2, 150)).containsExactly(1, 1, 1);
+                other.run("TRUNCATE b_truncated");
+            }
+        }
+    }
+
+    @Test
+    void batchesKeepTheirOrderWhileTheirTabletsSplit() throws Exception {
+        sql.run("CREATE TABLE b_splits (id integer PRIMARY KEY, n integer)");
+        CompletableFuture<Void> splits = CompletableFuture.runAsync(() -> {
+            try (Sql other = Sql.connect(1)) {
+                for (int cut = 1; cut < 8; cut++) {
+                    other.run("CALL minitable.split_tablet('b_splits', '" + cut * 1_000_000 + "')");
+                }
+            } catch (SQLException failure) {
+                throw new IllegalStateException(failure);
+            }
+        });
+        int rows = 0;
+        for (; rows == 0 || !splits.isDone(); rows += 32) {
+            int first = rows;
+            batch(
+                    "INSERT INTO b_splits VALUES (?, ? + " + first + ")",
+                    IntStream.range(0, 32)
+                            .map(i -> i / 4 * 1_000_000 + first + i)
+                            .toArray());
+        }
+        splits.join();
+
+        assertTimestampsRise("b_splits", rows);
+    }
+}

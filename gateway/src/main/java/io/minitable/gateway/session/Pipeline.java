@@ -1,0 +1,111 @@
+package io.minitable.gateway.session;
+
+import io.minitable.gateway.wire.Connection;
+import io.minitable.gateway.wire.Frame;
+import io.minitable.gateway.wire.Message;
+import io.minitable.gateway.wire.MessageParser;
+import io.minitable.gateway.wire.Output;
+import io.minitable.sql.syntax.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks ahead through the frames that have arrived, for the statements of a driver's batch. Each is a Bind and an Execute
+ * of the unnamed portal, perhaps with a Describe between them, and perhaps after a Parse of the unnamed statement. Their
+ * frames are taken from the connection only when they have been answered.
+ */
+final class Pipeline {
+    private static final int FRAMES_A_STATEMENT = 4;
+    private static final Message DESCRIBE_PORTAL = new Message.Describe(Message.Target.PORTAL, "");
+
+    private final Connection connection;
+    private final Conversation conversation;
+    private final PreparedStatements prepared;
+    private final Portals portals;
+
+    /** The frame that the session has taken already. It comes before those that wait. */
+    private final Frame first;
+
+    private List<Frame> waiting;
+    private int framesRead;
+    private int framesTaken = 1;
+    private @Nullable Prepared unnamed;
+
+    Pipeline(
+            Frame first,
+            Connection connection,
+            Conversation conversation,
+            PreparedStatements prepared,
+            Portals portals) {
+        this.first = first;
+        this.connection = connection;
+        this.conversation = conversation;
+        this.prepared = prepared;
+        this.portals = portals;
+        this.waiting = connection.peek(2 * FRAMES_A_STATEMENT);
+    }
+
+    /** Whether a second statement has arrived behind the one that the first frame starts. */
+    boolean isBatch() {
+        return waiting.stream()
+                        .takeWhile(frame -> frame.type() != Frame.SYNC)
+                        .filter(frame -> frame.type() == Frame.EXECUTE)
+                        .count()
+                > 1;
+    }
+
+    /** The next statement, or null if the frames are anything else or have not arrived. */
+    WriteSeries.@Nullable Candidate next() {
+        Message message = read();
+        Prepared parsed = null;
+        if (message instanceof Message.Parse parse && parse.name().isEmpty()) {
+            unnamed = parsed = conversation.prepare(parse);
+            message = read();
+        }
+        if (!(message instanceof Message.Bind bind) || !bind.portal().isEmpty()) {
+            return null;
+        }
+        Prepared statement = bind.statement().isEmpty() && unnamed != null ? unnamed : prepared.get(bind.statement());
+        message = read();
+        boolean described = DESCRIBE_PORTAL.equals(message);
+        if (!(statement.statement() instanceof Statement.Write)
+                || !((described ? read() : message) instanceof Message.Execute execute)
+                || !execute.portal().isEmpty()) {
+            return null;
+        }
+        var frames = new Frames(parsed, described, framesRead);
+        return new WriteSeries.Candidate(conversation.portalOf(bind, statement), tag -> answer(frames, tag));
+    }
+
+    /** What one statement's frames asked for, and where they end. */
+    private record Frames(@Nullable Prepared parsed, boolean described, int end) {}
+
+    private void answer(Frames frames, String tag) {
+        Output output = connection.output();
+        for (; framesTaken < frames.end; framesTaken++) {
+            connection.next();
+        }
+        if (frames.parsed != null) {
+            prepared.add("", frames.parsed);
+            output.signal(Output.Signal.PARSE_COMPLETE);
+        }
+        portals.close("");
+        output.signal(Output.Signal.BIND_COMPLETE);
+        if (frames.described) {
+            output.signal(Output.Signal.NO_DATA);
+        }
+        output.commandComplete(tag);
+    }
+
+    private @Nullable Message read() {
+        if (framesRead > waiting.size()) {
+            waiting = connection.peek(WriteSeries.MAX_STATEMENTS * FRAMES_A_STATEMENT);
+            if (framesRead > waiting.size()) {
+                return null;
+            }
+        }
+        Frame frame = framesRead == 0 ? first : waiting.get(framesRead - 1);
+        framesRead++;
+        return frame.type() == Frame.SYNC ? null : MessageParser.parse(frame);
+    }
+}
