@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import io.minitable.protocol.Mutation;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ final class PendingWrite {
     /** Its place in the request as first sent. */
     int position;
 
+    /** The write to the same key that was in flight when this one left. */
+    Mutation.@Nullable Place follows;
+
     /** The writes that wait for it, if it was given in a chain. */
     final @Nullable WriteChain chain;
 
@@ -19,5 +23,18 @@ final class PendingWrite {
         this.chain = chain;
         this.write = write;
         this.deadlineNanos = deadlineNanos;
+    }
+
+    Mutation toMutation() {
+        Mutation.Builder mutation = Mutation.newBuilder()
+                .setKind(write.kind())
+                .setKey(write.key().toByteString())
+                .setValue(write.value())
+                .setIfCommitTimestamp(write.ifCommitTimestamp())
+                .setPosition(position);
+        if (follows != null) {
+            mutation.setFollows(follows);
+        }
+        return mutation.build();
     }
 }

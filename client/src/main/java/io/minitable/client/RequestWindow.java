@@ -1,17 +1,22 @@
 package io.minitable.client;
 
 import io.minitable.core.Key;
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.WriteRequest.Order;
+import io.minitable.rpc.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The requests that one tablet may yet apply. No two of them share a key, so they may arrive in any order.
+ * The requests that one tablet may yet apply. They may arrive in any order, so a write names the last one to its key in
+ * an earlier request, and the tablet turns it away until that one is applied.
  *
- * <p>They leave in the order in which they came. So by the time a key is free, new requests tell the tablet that the
- * key's last one is finished, and a late copy of one that was given up cannot overwrite them.
+ * <p>Requests leave the window in the order in which they came. So once a write names no earlier one, its request tells
+ * the tablet that those are finished, and a late copy of one that was given up cannot overwrite it.
  */
 final class RequestWindow {
     /** Tablets remember 16 requests of a client. */
@@ -21,18 +26,38 @@ final class RequestWindow {
     private static final int ENOUGH_BYTES = 64 * 1024;
 
     private final Deque<Request> requests = new ArrayDeque<>();
-    private final Set<Key> keys = new HashSet<>();
+    private final Map<Key, Latest> latest = new HashMap<>();
     private int bytes;
 
+    private record Latest(long sequence, int position) {
+        Mutation.Place toPlace() {
+            return Mutation.Place.newBuilder()
+                    .setSequence(sequence)
+                    .setPosition(position)
+                    .build();
+        }
+    }
+
     /** A request, until it and all before it have finished. */
-    static final class Request {
-        private final long sequence;
-        private final List<PendingWrite> writes;
+    final class Request {
+        final long sequence;
+        final List<PendingWrite> writes;
+        final Order order;
+
+        /** Completes once all the requests before this one have finished. */
+        final CompletableFuture<Void> oldest = new CompletableFuture<>();
+
         private boolean finished;
 
-        private Request(long sequence, List<PendingWrite> writes) {
+        private Request(long sequence, List<PendingWrite> writes, Order order) {
+            this.order = order;
             this.sequence = sequence;
             this.writes = writes;
+        }
+
+        /** No request with a lower sequence number will be sent again. */
+        long finishedBelow() {
+            return requests.getFirst().sequence;
         }
     }
 
@@ -44,30 +69,35 @@ final class RequestWindow {
         return requests.size() < MAX_REQUESTS && bytes < ENOUGH_BYTES;
     }
 
-    boolean holds(Key key) {
-        return keys.contains(key);
-    }
-
-    long oldestSequence() {
-        return requests.getFirst().sequence;
-    }
-
-    Request open(long sequence, List<PendingWrite> writes) {
+    /** Gives each write its position, and the write that it follows. */
+    Request open(long sequence, List<PendingWrite> writes, Order order) {
+        int position = 0;
         for (PendingWrite pending : writes) {
-            keys.add(pending.write.key());
+            pending.position = position++;
+            Latest before = latest.put(pending.write.key(), new Latest(sequence, pending.position));
+            // Within one request, a key's later writes never leave ahead of its first.
+            if (before != null && before.sequence != sequence) {
+                pending.follows = before.toPlace();
+            }
             bytes += pending.write.bytes();
         }
-        requests.addLast(new Request(sequence, writes));
-        return requests.getLast();
+        Request request = new Request(sequence, writes, order);
+        requests.addLast(request);
+        Futures.complete(requests.getFirst().oldest);
+        return request;
     }
 
     void finish(Request request) {
         request.finished = true;
         while (!requests.isEmpty() && requests.getFirst().finished) {
-            for (PendingWrite pending : requests.removeFirst().writes) {
-                keys.remove(pending.write.key());
+            Request gone = requests.removeFirst();
+            for (PendingWrite pending : gone.writes) {
+                latest.remove(pending.write.key(), new Latest(gone.sequence, pending.position));
                 bytes -= pending.write.bytes();
             }
+        }
+        if (!requests.isEmpty()) {
+            Futures.complete(requests.getFirst().oldest);
         }
     }
 }

@@ -47,14 +47,4 @@ public record Write(Mutation.Kind kind, Key key, ByteString value, long ifCommit
     int bytes() {
         return key.bytes().length + value.size() + 24;
     }
-
-    Mutation toMutation(int position) {
-        return Mutation.newBuilder()
-                .setKind(kind)
-                .setKey(key.toByteString())
-                .setValue(value)
-                .setIfCommitTimestamp(ifCommitTimestamp)
-                .setPosition(position)
-                .build();
-    }
 }

@@ -25,16 +25,9 @@ final class WriteDelivery {
     private final Environment environment;
     private final Routes routes;
     private final Writer writer;
-    private final Ticket ticket;
+    private final RequestWindow.Request request;
     private final Runnable onFinished;
     private int unfinished;
-
-    /**
-     * What all the attempts of a request share.
-     *
-     * @param finishedBelow no request for the same tablet with a lower sequence number will be sent again
-     */
-    record Ticket(long sequence, long finishedBelow, long deadlineNanos, WriteRequest.Order order) {}
 
     /**
      * Writes that are believed to share a tablet.
@@ -48,26 +41,26 @@ final class WriteDelivery {
         }
     }
 
-    WriteDelivery(Environment environment, Routes routes, Writer writer, Ticket ticket, Runnable onFinished) {
+    WriteDelivery(
+            Environment environment, Routes routes, Writer writer, RequestWindow.Request request, Runnable onFinished) {
         this.environment = environment;
         this.routes = routes;
         this.writer = writer;
-        this.ticket = ticket;
+        this.request = request;
+        this.unfinished = request.writes.size();
         this.onFinished = onFinished;
     }
 
-    void start(List<PendingWrite> writes) {
-        for (PendingWrite write : writes) {
-            write.position = unfinished++;
-        }
-        route(new Part(writes, writer.recentTimestamp(), false, newAttempts()));
+    void start() {
+        route(new Part(request.writes, writer.recentTimestamp(), false, newAttempts()));
     }
 
     private Attempts newAttempts() {
         return new Attempts(
                 routes,
                 environment.loop(),
-                Duration.ofNanos(ticket.deadlineNanos - environment.loop().nanoTime()));
+                Duration.ofNanos(request.writes.getFirst().deadlineNanos
+                        - environment.loop().nanoTime()));
     }
 
     private void route(Part part) {
@@ -78,7 +71,7 @@ final class WriteDelivery {
                 part.attempts.locateThen(write.write.key(), () -> route(part), error -> fail(part, error));
                 return;
             }
-            if (ticket.order != WriteRequest.Order.TOGETHER && !byTablet.isEmpty() && !byTablet.containsKey(route)) {
+            if (request.order != WriteRequest.Order.TOGETHER && !byTablet.isEmpty() && !byTablet.containsKey(route)) {
                 routeInTurn(part, part.writes.indexOf(write));
                 return;
             }
@@ -95,7 +88,7 @@ final class WriteDelivery {
         writes.get(cut - 1).result.whenComplete((result, failure) -> {
             if (failure != null) {
                 fail(rest, MinitableException.from(failure));
-            } else if (WriteChain.stopsAt(ticket.order, result)) {
+            } else if (WriteChain.stopsAt(request.order, result)) {
                 rest.writes.forEach(write -> write.result.complete(result));
                 finish(rest);
             } else {
@@ -106,22 +99,22 @@ final class WriteDelivery {
     }
 
     private void send(Routes.Route route, Part part) {
-        WriteRequest.Builder request = WriteRequest.newBuilder()
+        WriteRequest.Builder attempt = WriteRequest.newBuilder()
                 .setTableId(routes.tableId())
                 .setTabletId(route.tablet().getTabletId())
                 .setClientId(writer.id())
-                .setSequence(ticket.sequence)
-                .setFinishedBelow(ticket.finishedBelow)
+                .setSequence(request.sequence)
+                .setFinishedBelow(request.finishedBelow())
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(part.firstSent)
-                .setOrder(ticket.order);
+                .setOrder(request.order);
         for (PendingWrite write : part.writes) {
-            request.addMutations(write.write.toMutation(write.position));
+            attempt.addMutations(write.toMutation());
         }
         NodeRef node = route.target();
         environment
                 .rpc()
-                .call(node.getAddress(), TabletMethods.WRITE, request.build(), Attempts.ANSWER_TIMEOUT)
+                .call(node.getAddress(), TabletMethods.WRITE, attempt.build(), Attempts.ANSWER_TIMEOUT)
                 .whenComplete((response, failure) -> {
                     if (failure != null) {
                         MinitableException error = MinitableException.from(failure);
@@ -136,6 +129,8 @@ final class WriteDelivery {
                         retry(part, error);
                     } else if (response.hasTooOldAt()) {
                         restamp(part, response.getTooOldAt());
+                    } else if (response.getTooEarly()) {
+                        request.oldest.thenRun(() -> route(part));
                     } else {
                         succeed(part, response);
                     }

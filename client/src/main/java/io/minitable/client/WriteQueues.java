@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A table's writes, queued by key range. A write leaves at the next turn, unless its key is in a request in flight, which
- * keeps the writes to a key in order, or the range's window is full, which makes batches grow with the load. The ranges
- * follow the tablets: a queue is divided when it has nothing in flight. On the loop only.
+ * A table's writes, queued by key range. A write leaves at the next turn, unless the range's window is full, which makes
+ * batches grow with the load. The ranges follow the tablets: a queue is divided when it has nothing in flight. On the
+ * loop only.
  */
 final class WriteQueues {
     private static final int MAX_REQUEST_BYTES = 512 * 1024;
@@ -76,13 +76,11 @@ final class WriteQueues {
         /** Sends the first write with those behind it in its chain, if they fill a request as well as the queue would. */
         private boolean sendChain() {
             PendingWrite first = waiting.peek();
-            if (first == null || first.chain == null || window.holds(first.write.key())) {
+            if (first == null || first.chain == null) {
                 return false;
             }
             int followers = first.chain.countFollowers(
-                    key -> keys.contains(key) && !window.holds(key),
-                    MAX_REQUEST_WRITES - 1,
-                    MAX_REQUEST_BYTES - first.write.bytes());
+                    keys::contains, MAX_REQUEST_WRITES - 1, MAX_REQUEST_BYTES - first.write.bytes());
             if (followers < waiting.size()) {
                 return false;
             }
@@ -99,17 +97,14 @@ final class WriteQueues {
             if (batch.isEmpty()) {
                 return;
             }
-            long sequence = writer.nextSequence();
-            RequestWindow.Request request = window.open(sequence, batch);
+            RequestWindow.Request request = window.open(writer.nextSequence(), batch, order);
             Runnable stopTimer = turns.timeRequest();
-            WriteDelivery.Ticket ticket =
-                    new WriteDelivery.Ticket(sequence, window.oldestSequence(), batch.getFirst().deadlineNanos, order);
-            new WriteDelivery(environment, routes, writer, ticket, () -> {
+            new WriteDelivery(environment, routes, writer, request, () -> {
                         stopTimer.run();
                         window.finish(request);
                         sendSoon();
                     })
-                    .start(batch);
+                    .start();
         }
 
         private void dropExpired() {
@@ -123,21 +118,13 @@ final class WriteQueues {
             }
         }
 
-        /** Passes over the writes whose keys are in flight, which keep their places. */
         private List<PendingWrite> takeBatch() {
             List<PendingWrite> batch = new ArrayList<>();
-            List<PendingWrite> held = new ArrayList<>();
             int bytes = 0;
-            while (!waiting.isEmpty() && bytes < MAX_REQUEST_BYTES && batch.size() + held.size() < MAX_REQUEST_WRITES) {
-                PendingWrite next = waiting.remove();
-                if (window.holds(next.write.key())) {
-                    held.add(next);
-                } else {
-                    batch.add(next);
-                    bytes += next.write.bytes();
-                }
+            while (!waiting.isEmpty() && bytes < MAX_REQUEST_BYTES && batch.size() < MAX_REQUEST_WRITES) {
+                batch.add(waiting.remove());
+                bytes += batch.getLast().write.bytes();
             }
-            held.reversed().forEach(waiting::addFirst);
             return batch;
         }
 

@@ -53,6 +53,10 @@ class WriteQueuesTest {
                     .build());
         }
 
+        long follows() {
+            return request.getMutations(0).getFollows().getSequence();
+        }
+
         List<String> keys() {
             return request.getMutationsList().stream()
                     .map(mutation -> Key.from(mutation.getKey()).toString())
@@ -93,17 +97,34 @@ class WriteQueuesTest {
     }
 
     @Test
-    void aWriteWaitsOnlyForAnEarlierOneToItsOwnKey() {
+    void aWriteLeavesAtOnceAndNamesTheOneToItsKeyThatIsInFlight() {
         var _ = write("a1");
         var _ = write("a1");
         CompletableFuture<WriteResult> otherKey = write("a2");
-        commit(1);
+        commit(2);
 
         assertThat(otherKey).isCompleted();
-        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a1"), List.of("a2"));
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a1"), List.of("a1"), List.of("a2"));
+        assertThat(arrivals)
+                .map(Arrival::follows)
+                .containsExactly(0L, arrivals.getFirst().request.getSequence(), 0L);
+    }
+
+    @Test
+    void aWriteThatCameTooEarlyIsSentAgainOnceAllBeforeItHaveFinished() {
+        var _ = write("a1");
+        CompletableFuture<WriteResult> second = write("a1");
+        arrivals.get(1)
+                .answer
+                .complete(WriteResponse.newBuilder().setTooEarly(true).build());
+        world.runFor(A_MOMENT);
+        assertThat(arrivals).hasSize(2);
 
         commit(0);
-        assertThat(arrivals.getLast().keys()).containsExactly("a1");
+        assertThat(arrivals.get(2).request.getFinishedBelow())
+                .isEqualTo(arrivals.get(1).request.getSequence());
+        commit(2);
+        assertThat(second).isCompleted();
     }
 
     @Test
@@ -128,7 +149,7 @@ class WriteQueuesTest {
     }
 
     @Test
-    void aKeyIsWrittenAgainOnlyByARequestThatRulesOutALateCopyOfTheLast() {
+    void aKeyIsWrittenAgainOnlyBehindALateCopyOfTheLastOrByARequestThatRulesItOut() {
         var _ = write("a1");
         CompletableFuture<WriteResult> givenUp = write("a2");
         arrivals.get(1).answer.completeExceptionally(SqlState.OUTCOME_UNKNOWN.error("the leader changed"));
@@ -138,11 +159,16 @@ class WriteQueuesTest {
                 .complete(WriteResponse.newBuilder().setTooOldAt(2).build());
         var _ = write("a2");
         assertThat(givenUp).isCompletedExceptionally();
-        assertThat(arrivals).hasSize(3);
+        assertThat(arrivals.get(3).follows()).isEqualTo(arrivals.get(1).request.getSequence());
 
+        arrivals.get(3)
+                .answer
+                .complete(WriteResponse.newBuilder().setTooEarly(true).build());
+        world.runFor(A_MOMENT);
+        assertThat(arrivals).hasSize(4);
         commit(0);
 
-        assertThat(arrivals.get(3).request.getFinishedBelow())
+        assertThat(arrivals.get(4).request.getFinishedBelow())
                 .isGreaterThan(arrivals.get(1).request.getSequence());
     }
 

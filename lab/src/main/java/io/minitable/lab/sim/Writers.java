@@ -38,9 +38,11 @@ final class Writers {
     private static final class Connection {
         final VirtualProcess process;
         final MinitableClient client;
+        final long writer;
         int inFlight;
 
-        Connection(VirtualProcess process) {
+        Connection(VirtualProcess process, long writer) {
+            this.writer = writer;
             this.process = process;
             this.client = MinitableClient.on(
                     process, SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS.withTimeout(Duration.ofMinutes(5)));
@@ -112,7 +114,7 @@ final class Writers {
     }
 
     private void write(Catalog.Table table, Key key, Mutation.Kind kind, long ifTimestamp) {
-        Attempt attempt = history.attempt(table.id(), key, kind, ifTimestamp);
+        Attempt attempt = history.attempt(connection().writer, table.id(), key, kind, ifTimestamp);
         ByteString value = switch (kind) {
             case DELETE -> ByteString.EMPTY;
             case UPDATE -> table.schema().patchOf(Map.of(1, attempt.value()));
@@ -139,7 +141,7 @@ final class Writers {
 
     private Connection connection() {
         if (connection == null || !connection.process.equals(gateway.process())) {
-            connection = new Connection(gateway.process());
+            connection = new Connection(gateway.process(), history.newWriter());
         }
         return connection;
     }

@@ -32,6 +32,7 @@ enum PlantedBug {
             "right, TabletProgress.newBuilder().setLast(0)"),
     SHIPPING_FROM_A_TRUNCATED_LOG(
             "tablet.state.Capture", "Math.max(step.getSince(), tablet.getLogFrom())", "step.getSince()"),
+    A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY("tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
     A_MISSING_FSYNC("replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
             "replication.group.CatchUp",

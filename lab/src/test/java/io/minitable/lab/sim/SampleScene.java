@@ -81,7 +81,7 @@ final class SampleScene {
     /** Gives the commit timestamp. It asks the controllers nothing while the routes are known. */
     CompletableFuture<Long> write(Mutation.Kind kind, long key) {
         Catalog.Table table = cluster.operator().agent().catalog().requireTable(TABLE);
-        Attempt attempt = workload.history().attempt(table.id(), Key.of(key), kind, 0);
+        Attempt attempt = workload.history().attempt(workload.history().newWriter(), table.id(), Key.of(key), kind, 0);
         ByteString value = kind == Mutation.Kind.DELETE
                 ? ByteString.EMPTY
                 : Workload.SCHEMA.valueOf(List.of(key, attempt.value()));

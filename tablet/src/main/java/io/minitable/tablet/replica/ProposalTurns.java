@@ -13,12 +13,15 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ProposalTurns {
     private static final int MAX_STRETCH = 4;
-    private static final int SMOOTHING_ENTRIES = 64;
+    private static final int STEPS_AN_INTERVAL = 128;
 
     private final Loop loop;
     private final long shortestNanos;
     private final Pace pace;
+
+    /** Moves a fixed step towards each commit's time, and so finds their median. One pause would drag a mean along. */
     private long commitNanos;
+
     private int writesInHand;
 
     ProposalTurns(Loop loop, ClusterClock clock, Duration shortestInterval) {
@@ -48,8 +51,8 @@ final class ProposalTurns {
     void time(CompletableFuture<?> commit) {
         long startNanos = loop.nanoTime();
         commit.thenRun(() -> {
-            long tookNanos = Math.min(loop.nanoTime() - startNanos, 2 * MAX_STRETCH * shortestNanos);
-            commitNanos += (tookNanos - commitNanos) / SMOOTHING_ENTRIES;
+            long tookNanos = Math.min(loop.nanoTime() - startNanos, MAX_STRETCH * shortestNanos);
+            commitNanos += Long.signum(tookNanos - commitNanos) * shortestNanos / STEPS_AN_INTERVAL;
         });
     }
 

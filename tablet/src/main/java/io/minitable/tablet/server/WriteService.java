@@ -91,6 +91,8 @@ public final class WriteService {
                             .build();
                 }
                 case WriteResult.TooOld _ -> tooOld(replica);
+                case WriteResult.TooEarly _ ->
+                    WriteResponse.newBuilder().setTooEarly(true).build();
                 case WriteResult.Elsewhere _ -> redirect(request);
                 case WriteResult.Refused refused -> throw counted(refused.error());
             };

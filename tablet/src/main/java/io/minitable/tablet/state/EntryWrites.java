@@ -68,6 +68,9 @@ final class EntryWrites {
         if (retries.mayHaveForgotten(write)) {
             return new WriteResult.TooOld();
         }
+        if (retries.isTooEarly(write)) {
+            return new WriteResult.TooEarly();
+        }
         return applyNew(write, keys, earlier);
     }
 

@@ -3,6 +3,7 @@ package io.minitable.tablet.state;
 import io.minitable.core.Micros;
 import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.ClientRecord.Request;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
@@ -80,6 +81,24 @@ final class RetryRecords {
     boolean mayHaveForgotten(WriteRequest write) {
         return write.getSequence() < client(write).getFinishedBelow()
                 || write.getFirstSentTimestamp() < Math.max(1, horizon);
+    }
+
+    /** Whether a mutation follows one that is not applied and yet may be. */
+    boolean isTooEarly(WriteRequest write) {
+        for (Mutation mutation : write.getMutationsList()) {
+            if (mutation.hasFollows() && !isSettled(mutation.getFollows(), write)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSettled(Mutation.Place place, WriteRequest write) {
+        ClientRecord client = client(write);
+        return place.getSequence() < Math.max(client.getFinishedBelow(), write.getFinishedBelow())
+                || client.getRequestsList().stream()
+                        .anyMatch(request -> request.getSequence() == place.getSequence()
+                                && request.getPositionsList().contains(place.getPosition()));
     }
 
     private ClientRecord client(WriteRequest write) {

@@ -14,5 +14,8 @@ public sealed interface WriteResult {
     /** An earlier attempt may have been applied and forgotten, or the client only asks for the time. */
     record TooOld() implements WriteResult {}
 
+    /** It has overtaken an earlier write of its client to one of its keys. */
+    record TooEarly() implements WriteResult {}
+
     record Refused(MinitableException error) implements WriteResult {}
 }

@@ -159,6 +159,30 @@ class TabletTest {
     }
 
     @Test
+    void aWriteIsTooEarlyUntilTheOneThatItFollowsIsAppliedOrFinished() {
+        WriteRequest second = following(2, 1, 1, put(1, "second"));
+        assertThat(driver.attempt(10, second)).isInstanceOf(WriteResult.TooEarly.class);
+        assertThat(driver.valueOf(1)).isNull();
+
+        driver.write(20, request(1, 1, put(9, "other"), put(1, "first")));
+        assertThat(driver.write(30, second)).containsExactly(30L);
+
+        WriteRequest fourth = following(4, 3, 0, put(1, "fourth"));
+        assertThat(driver.attempt(40, fourth)).isInstanceOf(WriteResult.TooEarly.class);
+        driver.write(50, fourth.toBuilder().setFinishedBelow(4).build());
+        assertThat(driver.attempt(60, following(3, 2, 0, put(1, "given up")))).isInstanceOf(WriteResult.TooOld.class);
+        assertThat(driver.valueOf(1)).isEqualTo(value("fourth"));
+    }
+
+    private static WriteRequest following(long sequence, long earlier, int position, Mutation mutation) {
+        Mutation.Place.Builder place =
+                Mutation.Place.newBuilder().setSequence(earlier).setPosition(position);
+        return request(1, sequence, mutation.toBuilder().setFollows(place).build()).toBuilder()
+                .setFinishedBelow(1)
+                .build();
+    }
+
+    @Test
     void aRetryWhoseRecordWasDroppedIsRefusedAndANewRequestIsNot() {
         WriteRequest first = request(1, 1, put(1, "old")).toBuilder()
                 .setFirstSentTimestamp(9)

@@ -4,6 +4,9 @@ import io.minitable.protocol.Mutation;
 
 /** One write. Its outcome is unknown until it is answered or refused, or a read shows its value. */
 public final class Attempt {
+    /** Names the client, for one of its lives. */
+    final long writer;
+
     final Mutation.Kind kind;
     final long ifTimestamp;
     final long invokedNanos;
@@ -23,7 +26,8 @@ public final class Attempt {
         REFUSED
     }
 
-    Attempt(Mutation.Kind kind, long value, long ifTimestamp, long invokedNanos) {
+    Attempt(long writer, Mutation.Kind kind, long value, long ifTimestamp, long invokedNanos) {
+        this.writer = writer;
         this.kind = kind;
         this.value = kind == Mutation.Kind.DELETE ? 0 : value;
         this.ifTimestamp = ifTimestamp;

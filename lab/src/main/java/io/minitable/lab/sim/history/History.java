@@ -21,6 +21,7 @@ public final class History {
     private final List<SampleRead> sampleReads = new ArrayList<>();
     private final List<Attempt> acknowledged = new ArrayList<>();
     private long attempts;
+    private long writers;
 
     public History(LongSupplier nowNanos) {
         this.nowNanos = nowNanos;
@@ -38,9 +39,13 @@ public final class History {
         return table(tableId).computeIfAbsent(key, _ -> new KeyHistory("key " + key + " of table " + tableId));
     }
 
+    public long newWriter() {
+        return ++writers;
+    }
+
     /** Records that a write is being sent. */
-    public Attempt attempt(long tableId, Key key, Mutation.Kind kind, long ifTimestamp) {
-        Attempt attempt = new Attempt(kind, ++attempts, ifTimestamp, nowNanos());
+    public Attempt attempt(long writer, long tableId, Key key, Mutation.Kind kind, long ifTimestamp) {
+        Attempt attempt = new Attempt(writer, kind, ++attempts, ifTimestamp, nowNanos());
         key(tableId, key).attempts.add(attempt);
         return attempt;
     }
@@ -118,6 +123,7 @@ public final class History {
                                 key.witness(read.version(), read.interval().answeredNanos()))));
         tables.forEach((tableId, keys) -> {
             keys.values().forEach(LinearizableKeys::check);
+            keys.values().forEach(GivenOrder::check);
             ExactSamples.check(
                     keys,
                     sampleReads.stream()
