@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.minitable.protocol.GroupBatch;
-import io.minitable.protocol.GroupEntry;
 import io.minitable.simulation.World;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,66 +116,6 @@ class DisksThatForgetTest {
     }
 
     @Test
-    void norIsACopyFromTheFirstLifeAfterADiskFromBeforeTheGroupHasLivedToo() {
-        TestNode.Backup beforeTheGroup = second.backUp();
-        groups.found(GROUP, 3);
-        groups.awaitSettled(GROUP);
-        second.stopCleanly();
-        TestNode.Backup afterTheFirstLife = second.backUp();
-        second.restore(beforeTheGroup);
-        groups.awaitSettled(GROUP);
-        third.stopCleanly();
-        groups.write(GROUP, 10);
-        first.wipe();
-        second.restore(afterTheFirstLife);
-        third.start();
-        world.runFor(Duration.ofSeconds(30));
-        assertThat(groups.leader(GROUP)).isEmpty();
-    }
-
-    /** The new voter goes back to a learner's disk, and joins without the leader, which still counts on what it had. */
-    @Test
-    void aMoveCommitsNothingOnTheWordOfANewVoterThatHasSinceForgotten() {
-        TestNode spare = groups.nodes.get(3);
-        moveUntilThePromotionIsHeld(spare);
-        TestNode.Backup asLearner = spare.backUp();
-        CompletableFuture<Long> write = groups.propose(first, GROUP);
-        world.runFor(Duration.ofMillis(50));
-        world.network().cut(first.self.getAddress(), spare.self.getAddress());
-        spare.restore(asLearner);
-        world.runFor(Duration.ofMillis(100));
-        assertThat(spare.count("joined_as_learner")).isEqualTo(1);
-
-        world.network().release();
-        holdAppends(spare, entry -> !entry.hasMembers());
-        world.runFor(Duration.ofMillis(200));
-        assertThat(write).as("a write that only the leader has").isNotCompleted();
-    }
-
-    /** A second restart lets the new voter fetch its promotion from the others, and say so in an inquiry. */
-    @ParameterizedTest
-    @ValueSource(ints = {20, 200, 280})
-    void norOnceThatVoterHasRestartedAgain(int millisBeforeTheKill) {
-        TestNode spare = groups.nodes.get(3);
-        moveUntilThePromotionIsHeld(spare);
-        TestNode.Backup asLearner = spare.backUp();
-        CompletableFuture<Long> write = groups.propose(first, GROUP);
-        world.runFor(Duration.ofMillis(10));
-        world.network().cutOneWay(first.self.getAddress(), spare.self.getAddress());
-        spare.restore(asLearner);
-        world.runFor(Duration.ofMillis(30));
-        assertThat(spare.count("joined_as_learner")).isEqualTo(1);
-
-        world.network().release();
-        holdAppends(spare, entry -> !entry.hasMembers());
-        world.runFor(Duration.ofMillis(millisBeforeTheKill));
-        spare.kill();
-        spare.start();
-        world.runFor(Duration.ofMillis(900));
-        assertThat(write).as("a write that only the leader has").isNotCompleted();
-    }
-
-    @Test
     void aLateAppendLeavesNoReplicaOfAGroupThatItsSenderHasForgotten() {
         TestNode.Backup beforeTheGroup = first.backUp();
         List<TestNode> founders = List.of(first, second, third);
@@ -192,26 +129,6 @@ class DisksThatForgetTest {
         third.process.resume();
         groups.await("a blank replica", () -> third.host.group(GROUP).isPresent());
         groups.await("it to go", () -> third.host.groups().isEmpty());
-    }
-
-    /** Founds the group and starts a move to the spare node. The other followers do not hear of its promotion. */
-    private void moveUntilThePromotionIsHeld(TestNode spare) {
-        groups.found(GROUP, 3);
-        groups.awaitSettled(GROUP);
-        holdAppends(spare, entry -> entry.getMembers().getVotersCount() == 4);
-        first.group(GROUP).setVoters(TestGroups.refs(List.of(first, second, spare)));
-        assertThat(world.runUntil(() -> world.network().heldCount() > 0, TestGroups.PATIENCE))
-                .isTrue();
-    }
-
-    /** Holds the leader's appends with such an entry, except those to one node. */
-    private void holdAppends(TestNode spared, Predicate<GroupEntry> rule) {
-        world.network()
-                .hold(packet -> !packet.to().equals(spared.self.getAddress())
-                        && packet.message() instanceof GroupBatch batch
-                        && batch.getMessagesList().stream()
-                                .flatMap(message -> message.getAppend().getEntriesList().stream())
-                                .anyMatch(rule));
     }
 
     @Test

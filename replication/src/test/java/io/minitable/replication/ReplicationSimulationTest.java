@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,13 +13,18 @@ import org.junit.jupiter.api.Test;
 class ReplicationSimulationTest {
     @Test
     void noSeedDivergesReadsStaleOrSticks() {
-        long first = Long.getLong("replication.first_seed", 0);
-        List<String> failures = LongStream.range(first, first + Long.getLong("replication.seeds", 150))
-                .parallel()
-                .mapToObj(ReplicationSimulationTest::failure)
-                .flatMap(Optional::stream)
-                .toList();
-        assertThat(failures).isEmpty();
+        assertThat(failures(seed -> new RandomFaults(seed).runAndLoseTwoDisks()))
+                .isEmpty();
+    }
+
+    @Test
+    void noMoveLosesAWriteToAnOldDiskAndLateMessages() {
+        assertThat(failures(seed -> new ForgetfulMove(seed).run())).isEmpty();
+    }
+
+    @Test
+    void noOldCopyPassesForCurrentInAYoungGroup() {
+        assertThat(failures(seed -> new YoungGroup(seed).run())).isEmpty();
     }
 
     @Test
@@ -30,9 +36,18 @@ class ReplicationSimulationTest {
         assertThat(second.groups.world.eventsScheduled()).isEqualTo(first.groups.world.eventsScheduled());
     }
 
-    static Optional<String> failure(long seed) {
+    private static List<String> failures(LongConsumer run) {
+        long first = Long.getLong("replication.first_seed", 0);
+        return LongStream.range(first, first + Long.getLong("replication.seeds", 150))
+                .parallel()
+                .mapToObj(seed -> failure(run, seed))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static Optional<String> failure(LongConsumer run, long seed) {
         try {
-            new RandomFaults(seed).runAndLoseTwoDisks();
+            run.accept(seed);
             return Optional.empty();
         } catch (AssertionError | RuntimeException failure) {
             return Optional.of("seed " + seed + ": " + Throwables.getStackTraceAsString(failure));

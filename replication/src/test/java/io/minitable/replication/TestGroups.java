@@ -28,6 +28,7 @@ final class TestGroups {
 
     TestGroups(long seed, int nodeCount) {
         world = new World(seed);
+        world.network().observe(new KeptPromises(this)::observe);
         Settings settings = new Settings(Map.of(
                 "replication.segment_bytes",
                 "2kb",

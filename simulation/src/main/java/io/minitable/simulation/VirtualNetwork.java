@@ -3,11 +3,14 @@ package io.minitable.simulation;
 import com.google.protobuf.MessageLite;
 import io.minitable.rpc.Method;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -22,7 +25,7 @@ public final class VirtualNetwork {
     private final Map<String, VirtualProcess> processes = new HashMap<>();
     private final Set<Link> cutLinks = new HashSet<>();
     private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
-    private final List<Runnable> held = new ArrayList<>();
+    private final Queue<Held> held = new ArrayDeque<>();
     private final Map<String, List<Runnable>> remembered = new TreeMap<>();
     private int rememberedForEachMethod;
     private boolean repeated;
@@ -31,6 +34,8 @@ public final class VirtualNetwork {
     private Consumer<Packet> observer = _ -> {};
 
     private record Link(String from, String to) {}
+
+    private record Held(Packet packet, Runnable transmission) {}
 
     /** A request, an answer or a one-way message, on its way. */
     public record Packet(String from, String to, Method<?, ?> method, MessageLite message, boolean isAnswer) {}
@@ -86,8 +91,18 @@ public final class VirtualNetwork {
     /** Stops holding, and sends on what was held. */
     public void release() {
         holdRule = _ -> false;
-        held.forEach(Runnable::run);
-        held.clear();
+        release(_ -> true);
+    }
+
+    /** Sends on the held packets that match, and goes on holding. */
+    public void release(Predicate<Packet> which) {
+        for (Iterator<Held> each = held.iterator(); each.hasNext(); ) {
+            Held next = each.next();
+            if (which.test(next.packet())) {
+                each.remove();
+                next.transmission().run();
+            }
+        }
     }
 
     /** From now on keeps this many requests of each method, old and new, for {@link #repeatOldRequests}. */
@@ -139,7 +154,7 @@ public final class VirtualNetwork {
             remember(packet.method.name(), () -> transmit(link, arrival));
         }
         if (holdRule.test(packet)) {
-            held.add(() -> transmit(link, arrival));
+            held.add(new Held(packet, () -> transmit(link, arrival)));
         } else if (!cutLinks.contains(link) && !happens(conditions.lostShare)) {
             transmit(link, arrival);
             if (happens(conditions.repeatedShare)) {

@@ -101,13 +101,6 @@ public final class Leadership {
         }
     }
 
-    /** A member that asks to join has restarted, and may have forgotten what it acknowledged. */
-    public void restarted(long nodeId) {
-        if (Members.isMember(log.effectiveMembers(), nodeId)) {
-            follower(nodeId).matchedTick = ticker.now() - SILENCE_TICKS;
-        }
-    }
-
     /** The index up to which every follower that keeps up has the log. */
     public long sharedIndex() {
         long index = Long.MAX_VALUE;

@@ -2,7 +2,9 @@ package io.minitable.replication.consensus;
 
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,6 +38,14 @@ public final class Members {
                 ? members.getVotersList()
                 : Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
                         .toList();
+    }
+
+    /** The nodes, by id, that any of these sets names, except one. */
+    public static Map<Long, NodeRef> others(List<GroupMembers> sets, long nodeId) {
+        Map<Long, NodeRef> nodes = new LinkedHashMap<>();
+        sets.forEach(members -> all(members).forEach(node -> nodes.put(node.getId(), node)));
+        nodes.remove(nodeId);
+        return nodes;
     }
 
     public static List<String> names(List<NodeRef> nodes) {

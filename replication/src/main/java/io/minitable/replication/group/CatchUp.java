@@ -45,6 +45,7 @@ final class CatchUp<R> {
     private final Ticker ticker;
     private final long nonce;
     private final Lives lives;
+    private final Admission admission;
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
 
     private GroupMembers newestMembers = GroupMembers.getDefaultInstance();
@@ -70,28 +71,47 @@ final class CatchUp<R> {
         this.ticker = surroundings.ticker();
         this.nonce = surroundings.environment().random().nextLong();
         this.lives = new Lives(log, surroundings, nonce, replica.isFirstLife());
+        this.admission = new Admission(surroundings, log, lives, replica::isFirstLife);
         this.ledTick = ticker.now();
         this.signOfLifeTick = ledTick;
         // A blank replica is often a split's child that is about to be made here.
         this.nextInquiryTick = log.isBlank() ? ticker.now() + 2 : 0;
     }
 
-    /** Answers an inquiry. A node that does not know the group does so too, from a blank log. */
+    /**
+     * Answers an inquiry. A node that does not know the group does so too, from a blank log.
+     *
+     * @param standing what only a replica can say of itself
+     */
     static void report(
-            Surroundings surroundings, GroupLog log, NodeRef asker, GroupMessage.Inquiry inquiry, long snapshotIndex) {
+            Surroundings surroundings,
+            GroupLog log,
+            NodeRef asker,
+            GroupMessage.Inquiry inquiry,
+            GroupMessage.Report.Builder standing) {
+        Lives.witness(log, asker.getId(), inquiry);
         GroupMessage report = GroupMessage.newBuilder()
                 .setGroupId(log.groupId())
                 .setTerm(log.term())
-                .setReport(GroupMessage.Report.newBuilder()
-                        .setNonce(inquiry.getNonce())
+                .setReport(standing.setNonce(inquiry.getNonce())
                         .setLastTerm(log.end().term())
                         .setLastIndex(log.lastIndex())
                         .setCommitIndex(log.commitIndex())
-                        .setSnapshotIndex(snapshotIndex)
                         .setMembers(log.committedMembers())
-                        .setWitnessed(Lives.witness(log, asker.getId(), inquiry)))
+                        .addAllLives(log.lives().getOthersList()))
                 .build();
         log.whenSynced(() -> surroundings.outbox().send(asker, report));
+    }
+
+    /** Answers an inquiry for this replica. */
+    void answer(NodeRef asker, GroupMessage.Inquiry inquiry, boolean leading) {
+        GroupMessage.Report.Builder standing = GroupMessage.Report.newBuilder()
+                .setSnapshotIndex(replica.snapshotIndex())
+                .setLeading(leading);
+        if (replica.hasJoined()) {
+            standing.setJoined(true).addLives(lives.own());
+        }
+        report(surroundings, log, asker, inquiry, standing);
     }
 
     Lives lives() {
@@ -119,54 +139,8 @@ final class CatchUp<R> {
         return transfer;
     }
 
-    /**
-     * The nodes that could have counted on an earlier life of this replica, and whose log it is not known to have. While a
-     * change of members is open, either set may have gone on; and a learner may have been promoted.
-     */
     List<NodeRef> waitingFor() {
-        List<NodeRef> missing = unheard();
-        return excuse(missing).isPresent() ? List.of() : missing;
-    }
-
-    private List<NodeRef> unheard() {
-        Map<Long, NodeRef> missing = members(Stream.of(log.committedMembers(), log.effectiveMembers()));
-        peers.values().stream()
-                .filter(peer -> !peer.bar().isAfter(log.end())
-                        && lives.isWitnessedBy(peer.node().getId()))
-                .forEach(peer -> missing.remove(peer.node().getId()));
-        return List.copyOf(missing.values());
-    }
-
-    /** Why the replica may join without these nodes, if it may. */
-    private Optional<Event> excuse(List<NodeRef> missing) {
-        List<GroupMembers> both = List.of(log.committedMembers(), log.effectiveMembers());
-        if (missing.isEmpty() || !both.stream().allMatch(members -> Members.isMember(members, surroundings.selfId()))) {
-            return Optional.empty();
-        } else if (replica.isFirstLife()) {
-            return Optional.of(Event.JOINED_AS_NEW);
-        } else if (missing.size() > 1) {
-            return Optional.empty();
-        } else if (both.stream().allMatch(this::isLearnerBesideThree)) {
-            return Optional.of(Event.JOINED_AS_LEARNER);
-        }
-        return Optional.of(Event.JOINED_AS_VOUCHED_FOR)
-                .filter(_ -> lives.isVouchedFor() && surroundings.outbox().isReplaced(missing.getFirst()));
-    }
-
-    /**
-     * Any two of three voters would know of a promotion that was committed. One that was not made four voters, whose
-     * majorities share a node besides this one.
-     */
-    private boolean isLearnerBesideThree(GroupMembers members) {
-        return members.getVotersCount() == Members.MAX_VOTERS && !Members.isVoter(members, surroundings.selfId());
-    }
-
-    /** The other nodes that any of these name. */
-    private Map<Long, NodeRef> members(Stream<GroupMembers> sets) {
-        Map<Long, NodeRef> nodes = new LinkedHashMap<>();
-        sets.flatMap(members -> Members.all(members).stream()).forEach(node -> nodes.put(node.getId(), node));
-        nodes.remove(surroundings.selfId());
-        return nodes;
+        return admission.waitingFor();
     }
 
     /** Takes note of an append or a ballot. */
@@ -220,15 +194,14 @@ final class CatchUp<R> {
             signOfLifeTick = ticker.now();
         }
         LogEnd end = new LogEnd(report.getLastTerm(), report.getLastIndex());
-        Peer earlier = peers.get(sender.getId());
-        LogEnd bar = earlier == null || earlier.bar().isAfter(end) ? end : earlier.bar();
-        peers.put(sender.getId(), new Peer(sender, bar, end, report.getSnapshotIndex(), ticker.now()));
+        peers.put(sender.getId(), new Peer(sender, end, report.getSnapshotIndex(), ticker.now()));
         if (!replica.hasJoined()) {
+            admission.hear(sender.getId(), message.getTerm(), report);
             log.raiseTerm(message.getTerm());
             if (log.matches(end.index(), end.term())) {
                 log.commit(report.getCommitIndex());
             }
-            if (lives.learn(report.getWitnessed(), sender.getId())) {
+            if (lives.learn(report, sender.getId())) {
                 inquireSoon();
             }
         }
@@ -236,7 +209,8 @@ final class CatchUp<R> {
     }
 
     private void inquire() {
-        Map<Long, NodeRef> targets = members(Stream.of(log.committedMembers(), log.effectiveMembers(), newestMembers));
+        Map<Long, NodeRef> targets = Members.others(
+                List.of(log.committedMembers(), log.effectiveMembers(), newestMembers), surroundings.selfId());
         if (contact != null) {
             targets.put(contact.getId(), contact);
         }
@@ -255,7 +229,11 @@ final class CatchUp<R> {
             return;
         }
         if (!replica.hasJoined() && mayJoin()) {
-            excuse(unheard()).ifPresent(host::count);
+            Optional<Event> excuse = admission.excuse();
+            excuse.ifPresent(host::count);
+            if (excuse.equals(Optional.of(Event.JOINED_AS_NEW))) {
+                lives.becomeFirst();
+            }
             replica.rejoin();
         } else if (needsSnapshot()) {
             long neededIndex = Math.max(1, Math.max(missingIndex, log.baseIndex()));
@@ -353,14 +331,10 @@ final class CatchUp<R> {
         }
     }
 
-    /**
-     * What a node has reported in this life of the replica.
-     *
-     * @param bar the lowest end of its log: any one report covers all that it had from the replica's earlier lives
-     */
-    private record Peer(NodeRef node, LogEnd bar, LogEnd end, long snapshotIndex, long tick) {
+    /** What a node has to give, by its latest report. */
+    private record Peer(NodeRef node, LogEnd end, long snapshotIndex, long tick) {
         Peer withoutSnapshot() {
-            return new Peer(node, bar, end, 0, tick);
+            return new Peer(node, end, 0, tick);
         }
     }
 }

@@ -6,7 +6,7 @@ enum Event {
     REJOINED,
     /** Joined without hearing from every member, since the group is younger than the process. */
     JOINED_AS_NEW,
-    /** Joined without one of three voters, since it is only a learner. */
+    /** Joined without one of three voters, since it is only a learner and has the leader's log. */
     JOINED_AS_LEARNER,
     /** Joined without a member whose disk was emptied, since its own is shown to be no old copy. */
     JOINED_AS_VOUCHED_FOR,

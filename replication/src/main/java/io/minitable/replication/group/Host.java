@@ -328,7 +328,7 @@ public final class Host<R> implements ReplicationHost<R> {
             if (message.hasInquiry() || wasRemoved(groupId)) {
                 GroupLog log = log(groupId);
                 keepRemnant(log);
-                CatchUp.report(surroundings, log, sender, message.getInquiry(), 0);
+                CatchUp.report(surroundings, log, sender, message.getInquiry(), GroupMessage.Report.newBuilder());
             }
         }
     }

@@ -18,6 +18,10 @@ import java.util.Set;
  * <p>A life is <em>closed</em> if the disk holds all that it promised: it stopped cleanly, or it was killed and the machine
  * still knows where its log ended. A later life would have asked the other members for a report, and each stores that
  * before it answers. So if they know of no later life there was none, unless they have forgotten too.
+ *
+ * <p>That needs every life to have a higher number than those before it. So a life joins under a number that its witnesses
+ * have stored, or else as the first; and a replica that joins takes over what the others have stored, since it may be a new
+ * member or have forgotten.
  */
 final class Lives {
     private static final int MAX_WITNESSED = 8;
@@ -43,16 +47,24 @@ final class Lives {
         this.life = firstLife ? FIRST_LIFE : Math.max(FIRST_LIFE, log.lives().getOpenLife()) + 1;
     }
 
-    /** Stores the life that an inquiry announces, unless it is not above the last: the inquiry may be a late one. */
-    static GroupLives.Witnessed witness(GroupLog log, long nodeId, GroupMessage.Inquiry inquiry) {
-        List<GroupLives.Witnessed> others = new ArrayList<>(log.lives().getOthersList());
-        GroupLives.Witnessed last = others.stream()
-                .filter(other -> other.getNodeId() == nodeId)
-                .findAny()
-                .orElse(GroupLives.Witnessed.getDefaultInstance());
-        if (inquiry.getLife() <= last.getLife()) {
-            return last;
+    /** Stores the life that an inquiry announces. */
+    static void witness(GroupLog log, long nodeId, GroupMessage.Inquiry inquiry) {
+        store(
+                log,
+                GroupLives.Witnessed.newBuilder()
+                        .setNodeId(nodeId)
+                        .setNonce(inquiry.getNonce())
+                        .setLife(inquiry.getLife())
+                        .build());
+    }
+
+    /** Does nothing unless the life is above the last of its node: the news may be late. */
+    private static void store(GroupLog log, GroupLives.Witnessed life) {
+        GroupLives.Witnessed last = find(log.lives().getOthersList(), life.getNodeId());
+        if (life.getLife() <= last.getLife()) {
+            return;
         }
+        List<GroupLives.Witnessed> others = new ArrayList<>(log.lives().getOthersList());
         others.remove(last);
         if (others.size() >= MAX_WITNESSED) {
             others.stream()
@@ -60,13 +72,15 @@ final class Lives {
                     .findFirst()
                     .ifPresent(others::remove);
         }
-        others.add(GroupLives.Witnessed.newBuilder()
-                .setNodeId(nodeId)
-                .setNonce(inquiry.getNonce())
-                .setLife(inquiry.getLife())
-                .build());
+        others.add(life);
         log.setLives(log.lives().toBuilder().clearOthers().addAllOthers(others).build());
-        return others.getLast();
+    }
+
+    private static GroupLives.Witnessed find(List<GroupLives.Witnessed> lives, long nodeId) {
+        return lives.stream()
+                .filter(life -> life.getNodeId() == nodeId)
+                .findAny()
+                .orElse(GroupLives.Witnessed.getDefaultInstance());
     }
 
     /** The number of this life, as far as is known. */
@@ -74,8 +88,28 @@ final class Lives {
         return life;
     }
 
-    /** Takes what another node has stored. Says whether that was another life, so that this one has a new number. */
-    boolean learn(GroupLives.Witnessed witnessed, long witnessId) {
+    /** This life, as others store it. */
+    GroupLives.Witnessed own() {
+        return GroupLives.Witnessed.newBuilder()
+                .setNodeId(surroundings.selfId())
+                .setNonce(nonce)
+                .setLife(life)
+                .build();
+    }
+
+    /** Takes the number of a life that joins without witnesses, whatever it has announced. */
+    void becomeFirst() {
+        life = FIRST_LIFE;
+    }
+
+    /** Takes what another node has stored. Says whether it knew another life of this replica, so that this one has a new number. */
+    boolean learn(GroupMessage.Report report, long witnessId) {
+        long selfId = surroundings.selfId();
+        report.getLivesList().stream()
+                .filter(other ->
+                        other.getNodeId() != selfId && Members.isMember(report.getMembers(), other.getNodeId()))
+                .forEach(other -> store(log, other));
+        GroupLives.Witnessed witnessed = find(report.getLivesList(), selfId);
         if (witnessed.getLife() < life) {
             return false;
         } else if (witnessed.getNonce() == nonce) {

@@ -120,7 +120,7 @@ final class Reconfiguration {
         List<NodeRef> leavers = unwanted(members.getVotersList()).toList();
         for (NodeRef leaver : leavers) {
             GroupMembers rest = Members.without(members, leaver);
-            if (!isSelf(leaver) && rest.getVotersList().stream().allMatch(voter -> isWorkingAmong(members, voter))) {
+            if (!isSelf(leaver) && rest.getVotersList().stream().allMatch(this::isWorking)) {
                 return Optional.of(rest);
             }
         }
@@ -128,14 +128,6 @@ final class Reconfiguration {
             members.getVotersList().forEach(leadership::transferTo);
         }
         return Optional.empty();
-    }
-
-    /**
-     * A new voter that has not applied its promotion may have gone back to a learner's disk, and joined without this leader.
-     * What it had acknowledged is harmless among four voters, but among three it would commit entries that only the leader has.
-     */
-    private boolean isWorkingAmong(GroupMembers members, NodeRef voter) {
-        return isSelf(voter) || (isWorking(voter) && leadership.appliedIndex(voter) >= members.getIndex());
     }
 
     private boolean isWorking(NodeRef voter) {

@@ -316,11 +316,8 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         if (message.hasInquiry()) {
             if (office != null) {
                 office.leadership().heard(sender.getId(), message.getInquiry().getAppliedIndex());
-                if (message.getInquiry().getLife() > 0) {
-                    office.leadership().restarted(sender.getId());
-                }
             }
-            CatchUp.report(surroundings, log, sender, message.getInquiry(), snapshotIndex());
+            catchUp.answer(sender, message.getInquiry(), office != null);
             return;
         }
         if (message.hasReport()) {
@@ -383,6 +380,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         boolean untouched = log.isBlank() && !log.isTombstone();
         restore(machine, false);
         if (firstLife && untouched) {
+            catchUp.lives().becomeFirst();
             join(eager);
         }
         onProgress();
