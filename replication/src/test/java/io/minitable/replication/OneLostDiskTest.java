@@ -121,7 +121,7 @@ class OneLostDiskTest {
     }
 
     @Test
-    void norDoesOneThatMissedASplitAndGetsTheChildAsASnapshot() {
+    void aFounderThatMissedASplitAndGetsTheChildAsASnapshotNeedsNoWordFromOneThatIsLost() {
         groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);
         world.network().isolate(third.self.getAddress());

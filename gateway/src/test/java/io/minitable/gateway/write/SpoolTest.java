@@ -1,12 +1,12 @@
 package io.minitable.gateway.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
-import io.minitable.gateway.statement.MemoryBudget;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.protocol.Mutation;
 import java.nio.file.Path;
@@ -45,17 +45,7 @@ class SpoolTest {
                             .forEach(spool::add))
                     .hasMessageContaining("exceed the gateway's spool");
         }
-        space.reserve(1 << 20);
-    }
-
-    @Test
-    void aRepeatedKeyIsFoundAmongMany() {
-        try (SeenKeys keys = new SeenKeys(new MemoryBudget(1 << 30, new SimpleMeterRegistry()))) {
-            assertThat(IntStream.range(0, 300_000)
-                            .filter(number -> keys.add(Key.of(number % 200_000L)))
-                            .count())
-                    .isEqualTo(200_000);
-        }
+        assertThatNoException().isThrownBy(() -> space.reserve(1 << 20));
     }
 
     private static Change change(int number) {

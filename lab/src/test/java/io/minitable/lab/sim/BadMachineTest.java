@@ -45,7 +45,7 @@ class BadMachineTest {
     }
 
     @Test
-    void soDoesAMachineThatStallsEveryOtherSecond() {
+    void aMachineThatStallsEveryOtherSecondHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
         for (int stall = 0; stall < 10; stall++) {
             long startNanos = Duration.ofSeconds(2L * stall).toNanos();
             world.schedule(startNanos, bad.process()::pause);
@@ -56,7 +56,7 @@ class BadMachineTest {
     }
 
     @Test
-    void soDoesOneThatCannotReachTheSampleServers() {
+    void aMachineCutOffFromTheSampleServersHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
         cluster.nodes(NodeRole.SAMPLE).forEach(sample -> world.network().cut(bad.name(), sample.name()));
 
         assertHarmEnds();
