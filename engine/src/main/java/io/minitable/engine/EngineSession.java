@@ -126,6 +126,12 @@ public final class EngineSession implements AutoCloseable {
         load(relation, batch.getTypesList(), writer -> RowBatches.appendTo(writer, batch));
     }
 
+    /** As {@link #load(String, RowBatch)}, but the batch takes the place of any earlier ones. */
+    public void replace(String relation, RowBatch batch) {
+        relations.remove(relation);
+        load(relation, batch);
+    }
+
     /** As {@link #load(String, RowBatch)}, for rows of the Java values that a cursor gives. */
     public void load(String relation, List<String> types, Iterable<@Nullable Object[]> rows) {
         load(relation, RowBatches.of(types, rows));

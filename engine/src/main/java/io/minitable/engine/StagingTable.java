@@ -20,13 +20,13 @@ record StagingTable(String relation, List<String> types) {
             stored.add("p" + i + " " + (CellType.of(type).travelsAsText() ? "VARCHAR" : type));
             restored.add("CAST(p" + i + " AS " + type + ") AS p" + i);
         }
-        String table = "CREATE TEMP TABLE " + Sql.identifier(name()) + " (" + stored + ")";
+        String table = "CREATE OR REPLACE TEMP TABLE " + Sql.identifier(name()) + " (" + stored + ")";
         if (!needsView()) {
             return List.of(table);
         }
         return List.of(
                 table,
-                "CREATE TEMP VIEW %s AS SELECT %s FROM %s"
+                "CREATE OR REPLACE TEMP VIEW %s AS SELECT %s FROM %s"
                         .formatted(Sql.identifier(relation), restored, TableName.temporary(name())));
     }
 

@@ -21,6 +21,9 @@ public final class PartialSql {
 
     private static final Pattern NAME = Pattern.compile("[\\w.\"]+");
 
+    /** The only operator that binds less tightly than AND. */
+    private static final Pattern OR = Pattern.compile("(?i)\\bor\\b");
+
     private PartialSql() {}
 
     /** The query, without its {@code finish}, over a relation that has exactly the rows to read. */
@@ -55,14 +58,14 @@ public final class PartialSql {
                         .collect(joining(", ", " GROUP BY ", ""));
     }
 
-    /** The query's filter and window together. */
+    /** The query's filter and window together, as a conjunction. */
     public static String condition(PartialQuery query) {
-        if (!query.hasWindow()) {
-            return query.getFilter().isEmpty() ? "true" : query.getFilter();
+        String filter = query.getFilter();
+        if (filter.isEmpty()) {
+            return query.hasWindow() ? within(query.getWindow()) : "true";
         }
-        return query.getFilter().isEmpty()
-                ? within(query.getWindow())
-                : "(" + query.getFilter() + ") AND " + within(query.getWindow());
+        String operand = OR.matcher(filter).find() ? "(" + filter + ")" : filter;
+        return query.hasWindow() ? operand + " AND " + within(query.getWindow()) : operand;
     }
 
     /** The condition that the window's expression lies between its bounds. */

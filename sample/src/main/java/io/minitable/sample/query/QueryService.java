@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 public final class QueryService {
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
 
+    /** A slot stands empty while the loop hands it on, and idle while its query waits for a result that another has. */
+    private static final int SPARE_SLOTS = 2;
+
     private final Environment environment;
     private final ReadGate gate;
     private final DuckDbStorage storage;
@@ -36,7 +39,11 @@ public final class QueryService {
         this.gate = gate;
         this.storage = storage;
         this.host = new QueryHost(
-                environment, "sample", QueryMethods.SAMPLE_PAGING, storage.threads(), storage.engine()::session);
+                environment,
+                "sample",
+                QueryMethods.SAMPLE_PAGING,
+                storage.threads() + SPARE_SLOTS,
+                storage.engine()::session);
         this.reuse = environment.settings().flag("sample.reuse", true);
         this.kept = new KeptResults(
                 environment.settings().bytes("sample.reuse_memory", storage.memoryBytes() / 4), environment.meters());

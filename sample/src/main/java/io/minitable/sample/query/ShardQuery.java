@@ -5,6 +5,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.ResultCursor;
+import io.minitable.engine.query.GroupCuts;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.PartialQuery;
@@ -161,7 +162,8 @@ final class ShardQuery implements PageSource {
         if (fromCells.isPresent()) {
             QueryPage page = switch (fromCells.get().partial()) {
                 case Partial.Pending(String sql) -> start(session, sql);
-                case Partial.Ready(RowBatch batch) -> page(batch, false);
+                case Partial.Ready(RowBatch batch) ->
+                    query.getFinish().isEmpty() ? page(batch, false) : finish(session, batch);
             };
             return page.toBuilder().setRefreshed(fromCells.get().refreshed()).build();
         }
@@ -176,11 +178,26 @@ final class ShardQuery implements PageSource {
     }
 
     private QueryPage start(EngineSession session, String partial) {
+        endStatement(session);
+        return finish(session, GroupCuts.apply(session, query, partial));
+    }
+
+    private QueryPage finish(EngineSession session, RowBatch groups) {
+        endStatement(session);
+        session.replace("groups", groups);
+        return finish(session, "FROM groups");
+    }
+
+    private QueryPage finish(EngineSession session, String groups) {
+        cursor = session.querySnapshot(PartialSql.finish(query, groups));
+        return page(cursor);
+    }
+
+    private void endStatement(EngineSession session) {
         if (cursor != null) {
             cursor.close();
         }
-        cursor = session.querySnapshot(PartialSql.finish(query, partial));
-        return page(cursor);
+        session.rollBack();
     }
 
     private QueryPage page(ResultCursor results) {

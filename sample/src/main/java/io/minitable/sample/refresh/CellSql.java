@@ -6,9 +6,11 @@ import io.minitable.engine.EngineSession;
 import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.TimeWindow;
+import io.minitable.sample.store.SignedPart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,67 +56,50 @@ public final class CellSql {
 
     /** The planned query's answer straight from signed rows, unless it has an aggregate that may be in doubt. */
     public Optional<String> answerFromSigned(String signedRows) {
-        return totals.doubts().isEmpty() ? Optional.of(results(cells(signedRows, query, null))) : Optional.empty();
+        return totals.doubts().isEmpty()
+                ? Optional.of(results(cells(SignedPart.of(signedRows), query, null)))
+                : Optional.empty();
     }
 
     /** Whether {@link HeapCells} can add these cells up. */
     boolean isPlain() {
-        return totals.exactResults().size() == query.getAggregatesCount()
+        return totals.additives().size() == query.getAggregatesCount()
                 && groupTypes.stream().allMatch(PLAIN_TYPE.asMatchPredicate());
     }
 
-    int groupCount() {
-        return groups.size();
-    }
-
-    boolean hasWindow() {
-        return query.hasWindow();
-    }
-
-    int totalCount() {
-        return totals.totals().size();
+    Totals totals() {
+        return totals;
     }
 
     List<String> resultTypes() {
         return resultTypes;
     }
 
-    List<Totals.ExactResult> exactResults() {
-        return totals.exactResults();
+    String cellsOf(SignedPart rows, Reach reach) {
+        return cells(rows, reach.widen(query), query.hasWindow() ? edge(reach.inner()) : null);
     }
 
-    boolean hasExtremes() {
-        return totals.hasExtremes();
-    }
-
-    String cellsOf(String signedRows, Reach reach) {
-        return query.hasWindow()
-                ? cells(signedRows, query.toBuilder().setWindow(reach.outer()).build(), edge(reach.inner()))
-                : cells(signedRows, query, null);
-    }
-
-    private static String edge(TimeWindow inner) {
+    /** A row's time if it lies outside the window, and otherwise NULL. */
+    static String edge(TimeWindow inner) {
         return "CASE WHEN NOT (" + PartialSql.within(inner) + ") THEN " + inner.getExpression() + " END";
     }
 
-    private String cells(String signedRows, PartialQuery selection, @Nullable String edge) {
-        List<String> inputs = new ArrayList<>(List.of("_sign"));
-        List<String> keys = new ArrayList<>(groups);
-        IntStream.range(0, groups.size()).forEach(i -> inputs.add(query.getOutputs(i) + " AS " + groups.get(i)));
-        totals.arguments().forEach((expression, name) -> inputs.add(expression + " AS " + name));
+    private String cells(SignedPart rows, PartialQuery selection, @Nullable String edge) {
+        List<String> columns = new ArrayList<>();
+        IntStream.range(0, groups.size()).forEach(i -> columns.add(query.getOutputs(i) + " AS " + groups.get(i)));
         if (edge != null) {
-            inputs.add(edge + " AS " + EDGE);
-            keys.add(EDGE);
+            columns.add(edge + " AS " + EDGE);
         }
-        List<String> columns = new ArrayList<>(keys);
-        totals.totals().forEach((total, name) -> columns.add(total.of(total.input()) + " AS " + name));
-        return "SELECT %s FROM (SELECT %s FROM %s WHERE %s)%s"
-                .formatted(
-                        String.join(", ", columns),
-                        String.join(", ", inputs),
-                        signedRows,
-                        PartialSql.condition(selection),
-                        PartialSql.groupBy(keys.size()));
+        int keyCount = columns.size();
+        columns.addAll(eachTotal((total, name) -> total.ofSignedRows() + " AS " + name));
+        return "SELECT " + String.join(", ", columns) + " "
+                + totals.withArguments(rows.where(PartialSql.condition(selection))) + PartialSql.groupBy(keyCount);
+    }
+
+    private List<String> eachTotal(BiFunction<Totals.Total, String, String> fromName) {
+        return IntStream.range(0, totals.totals().size())
+                .mapToObj(i -> fromName.apply(totals.totals().get(i), Totals.name(i)))
+                .toList();
     }
 
     /** The same cells in fewer rows: one for each group and edge that still has rows and is within reach. */
@@ -138,7 +123,7 @@ public final class CellSql {
         String later = merged(groups, "(FROM " + cells + " WHERE rowid >= " + distinctCells + ")", query.getWindow());
         List<String> columns = new ArrayList<>();
         groups.forEach(group -> columns.add("coalesce(a.%s, b.%s) AS %s".formatted(group, group, group)));
-        totals.totals().forEach((total, name) -> columns.add(total.ofTwo("a." + name, "b." + name) + " AS " + name));
+        columns.addAll(eachTotal((total, name) -> total.ofTwo("a." + name, "b." + name) + " AS " + name));
         String same = groups.stream()
                 .map(group -> "a." + group + " IS NOT DISTINCT FROM b." + group)
                 .collect(joining(" AND "));
@@ -156,7 +141,7 @@ public final class CellSql {
 
     private String merged(List<String> keys, String cells, TimeWindow window) {
         List<String> columns = new ArrayList<>(keys);
-        totals.totals().forEach((total, name) -> columns.add(total.of(name) + " AS " + name));
+        columns.addAll(eachTotal((total, name) -> total.ofCells(name) + " AS " + name));
         String where = query.hasWindow() ? " WHERE " + EDGE + " IS NULL OR " + PartialSql.within(onEdge(window)) : "";
         return "SELECT " + String.join(", ", columns) + " FROM " + cells + " AS cells" + where
                 + PartialSql.groupBy(keys.size());
@@ -177,7 +162,7 @@ public final class CellSql {
     String size(String cells) {
         List<String> widths = new ArrayList<>(List.of(query.hasWindow() ? "8" : "0"));
         IntStream.range(0, groups.size()).forEach(i -> widths.add(width(groups.get(i), groupTypes.get(i))));
-        totals.totals().forEach((total, name) -> widths.add(width(name, total.type())));
+        widths.addAll(eachTotal((total, name) -> width(name, total.type())));
         return "SELECT count(*), coalesce(sum(" + String.join(" + ", widths) + "), 0)::BIGINT FROM " + cells;
     }
 

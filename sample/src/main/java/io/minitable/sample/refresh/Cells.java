@@ -2,6 +2,8 @@ package io.minitable.sample.refresh;
 
 import io.minitable.engine.EngineSession;
 import io.minitable.protocol.PartialQuery;
+import io.minitable.protocol.TimeWindow;
+import io.minitable.sample.store.SignedPart;
 import java.util.Optional;
 
 /** The cells of one shape, wherever they are kept. After any method has thrown, they can only be dropped. */
@@ -9,10 +11,13 @@ sealed interface Cells permits TableCells, HeapCells {
     /** Whether they can answer a query of their shape. */
     boolean suit(PartialQuery query);
 
-    /** Adds the cells of some signed rows. Returns false, and is of no more use, if they do not fit. */
-    boolean add(EngineSession session, String signedRows, Reach reach);
+    /** The signed rows of a span of time, and the window and the reach that follow it. */
+    record Changes(SignedPart rows, long micros, TimeWindow window, Reach reach) {}
 
-    /** The partial result, unless it is in doubt. */
+    /** Adds the cells of the changes. Returns false, and is of no more use, if they do not fit. */
+    boolean advance(EngineSession session, Changes changes);
+
+    /** The partial result, unless it is in doubt, or shows that the cells do not suit the query. */
     Optional<Partial> read(EngineSession session, PartialQuery query);
 
     /** About how much memory they take. */

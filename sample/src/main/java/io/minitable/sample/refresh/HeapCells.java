@@ -1,181 +1,183 @@
 package io.minitable.sample.refresh;
 
 import io.minitable.core.Micros;
-import io.minitable.core.SqlState;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.ResultCursor;
-import io.minitable.engine.RowBatches;
-import io.minitable.engine.query.PageSource;
 import io.minitable.protocol.PartialQuery;
-import io.minitable.protocol.TimeWindow;
-import java.math.BigDecimal;
-import java.math.BigInteger;
+import io.minitable.sample.store.SignedPart;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A few cells of counts and exact sums, in Java's heap. Planning a statement costs DuckDB more than a minute of changes
- * does, and with these a refresh is one statement that writes nothing, or none if no row has changed. DuckDB still
- * evaluates every expression: this only adds whole numbers and decimals.
+ * Cells of counts and sums, in Java's heap. Planning a statement costs DuckDB more than a minute of changes does, and with
+ * these a refresh is one statement that writes nothing, or none if no row has changed. DuckDB still evaluates every
+ * expression: this only adds whole numbers and decimals.
  */
 final class HeapCells implements Cells {
-    /** Their answer then fits in a page. */
-    private static final long MAX_BYTES = PageSource.PAGE_BYTES;
+    /** An answer is sent as one page, which takes about a sixth as much as its cells do. */
+    private static final long MAX_ANSWER_BYTES = 8 << 20;
 
-    private static final int CELL_BYTES = 120;
-    private static final int VALUE_BYTES = 48;
-    private static final int MAX_BYTES_A_CHARACTER = 3;
-    private static final int MAX_DECIMAL_DIGITS = 38;
-    private static final int MAX_HUGEINT_BITS = 127;
+    /** Changes are listed instead of totalled if this many are expected, and unless there turn out to be the next. */
+    private static final int FEW_ROWS = 500;
+
+    private static final int MAX_LISTED_ROWS = 2000;
 
     private final KeptResults owner;
     private final CellSql sql;
-    private Map<Place, Number[]> cells = new HashMap<>();
-    private long bytes;
+    private final HeapSql statements;
+    private final WindowTotals cells;
+    private final int groupCount;
+    private final int signColumn;
+    private final long maxBytes;
+    private long accountedBytes;
+    private boolean answerIsTooLarge;
 
-    /** A cell's group, and its exact time unless it is in the inner window. */
-    private record Place(
-            List<@Nullable Object> group, @Nullable Long edge) {
-        Place inner() {
-            return edge == null ? this : new Place(group, null);
-        }
+    /** The signed rows that refreshes have added, and the time that those span, which tell how many to expect. */
+    private long changedRows;
 
-        boolean isWithin(TimeWindow window) {
-            return edge == null
-                    || ((!window.hasFromMicros() || edge >= window.getFromMicros())
-                            && (!window.hasToMicros() || edge < window.getToMicros()));
-        }
-    }
+    private long changedMicros;
 
-    HeapCells(KeptResults owner, CellSql sql) {
+    /** Makes empty cells for the shape and the window of a query. */
+    HeapCells(KeptResults owner, CellSql sql, PartialQuery query) {
         this.owner = owner;
         this.sql = sql;
+        this.statements = new HeapSql(query, sql.totals());
+        this.cells = new WindowTotals(query.getWindow());
+        this.groupCount = query.getOutputsCount();
+        this.signColumn = groupCount + (query.hasWindow() ? 1 : 0);
+        this.maxBytes = isCut(query) ? owner.largestOnHeap() : Math.min(MAX_ANSWER_BYTES, owner.largestOnHeap());
     }
 
-    /** Finishing needs the rows in DuckDB. */
+    private static boolean isCut(PartialQuery query) {
+        return query.getCutCase() != PartialQuery.CutCase.CUT_NOT_SET;
+    }
+
+    /** Finishing needs the rows in DuckDB, which is worth it only for a few of them. */
     @Override
     public boolean suit(PartialQuery query) {
-        return query.getFinish().isEmpty();
+        return !answerIsTooLarge
+                && (query.getFinish().isEmpty() || isCut(query))
+                && (!query.hasOnlyGroups()
+                        || query.getOnlyGroups()
+                                .getTypesList()
+                                .equals(sql.resultTypes().subList(0, groupCount)));
+    }
+
+    /** Adds all the rows of the shape. Returns false, and is of no more use, if they do not fit. */
+    boolean fill(EngineSession session, List<SignedPart> rows, Reach reach) {
+        boolean fits = addTotalled(session, rows, reach);
+        changedRows = 0;
+        return fits;
     }
 
     @Override
-    public boolean add(EngineSession session, String signedRows, Reach reach) {
-        long roughBytes = bytes;
-        try (ResultCursor rows = session.query(sql.cellsOf(signedRows, reach))) {
-            for (var row = rows.next(); row != null; row = rows.next()) {
-                Place place = placeOf(row);
-                Number[] totals = totalsOf(row);
-                roughBytes += cells.containsKey(place) ? 0 : bytesOf(place, totals);
-                if (roughBytes > MAX_BYTES) {
-                    return false;
-                }
-                cells.merge(place, totals, HeapCells::plus);
-            }
-        }
-        cells = merged(reach.outer(), reach.inner());
-        long before = bytes;
-        bytes = cells.entrySet().stream()
-                .mapToLong(cell -> bytesOf(cell.getKey(), cell.getValue()))
-                .sum();
-        return owner.accountHeap(bytes - before);
+    public boolean advance(EngineSession session, Changes changes) {
+        Reach reach = changes.reach();
+        cells.moveTo(changes.window());
+        cells.narrowTo(reach);
+        boolean areFew = (double) changedRows * changes.micros() <= (double) FEW_ROWS * changedMicros;
+        changedMicros += changes.micros();
+        Optional<List<@Nullable Object[]>> few = areFew ? list(session, changes.rows(), reach) : Optional.empty();
+        return few.isPresent()
+                ? few.get().stream().allMatch(row -> add(row, reach))
+                : addTotalled(session, List.of(changes.rows()), reach);
     }
 
-    private Place placeOf(@Nullable Object[] row) {
-        int groupCount = sql.groupCount();
-        Long edge = switch (sql.hasWindow() ? row[groupCount] : null) {
-            case null -> null;
-            case LocalDateTime time -> Micros.of(time.toInstant(ZoneOffset.UTC));
-            case Object micros -> (Long) micros;
-        };
-        return new Place(Arrays.asList(Arrays.copyOf(row, groupCount)), edge);
+    private Optional<List<@Nullable Object[]>> list(EngineSession session, SignedPart changes, Reach reach) {
+        List<@Nullable Object[]> listed = new ArrayList<>();
+        long listedBytes = 0;
+        try (ResultCursor rows = session.query(statements.listed(changes, reach))) {
+            for (var row = rows.next(); row != null; row = rows.next()) {
+                listedBytes += GroupTotals.bytesOf(groupOf(row), totalsOf(row));
+                if (listed.size() == MAX_LISTED_ROWS || listedBytes > MAX_ANSWER_BYTES) {
+                    return Optional.empty();
+                }
+                listed.add(row);
+            }
+        }
+        return Optional.of(listed);
+    }
+
+    private boolean addTotalled(EngineSession session, List<SignedPart> parts, Reach reach) {
+        try (ResultCursor rows = session.query(statements.totalled(parts, reach))) {
+            for (var row = rows.next(); row != null; row = rows.next()) {
+                if (!add(row, reach)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean add(@Nullable Object[] row, Reach reach) {
+        Number[] totals = totalsOf(row);
+        Long time = signColumn > groupCount ? micros(row[groupCount]) : null;
+        boolean isRemoved = ((Number) Objects.requireNonNull(row[signColumn])).longValue() < 0;
+        cells.add(
+                groupOf(row),
+                time == null || WindowTotals.contains(reach.inner(), time) ? null : time,
+                totals,
+                isRemoved);
+        changedRows += totals[0].longValue();
+        return fits();
+    }
+
+    private List<@Nullable Object> groupOf(@Nullable Object[] row) {
+        return Arrays.asList(Arrays.copyOf(row, groupCount));
     }
 
     private Number[] totalsOf(@Nullable Object[] row) {
-        var totals = new Number[sql.totalCount()];
+        var totals = new Number[row.length - signColumn - 1];
         // A sum of no values is NULL. Its count says so, and here it is a zero that adds to any type.
-        Arrays.setAll(totals, i -> row[row.length - totals.length + i] instanceof Number total ? total : (Number) 0L);
+        Arrays.setAll(totals, i -> row[signColumn + 1 + i] instanceof Number total ? total : (Number) 0L);
         return totals;
     }
 
-    private static long bytesOf(Place place, Number[] totals) {
-        long size = CELL_BYTES + (long) VALUE_BYTES * (place.group.size() + totals.length);
-        for (Object value : place.group) {
-            size += value instanceof String text ? (long) MAX_BYTES_A_CHARACTER * text.length() : 0;
+    /** An infinite time has passed the filter only if the window is open on that side, and so needs no edge. */
+    private static @Nullable Long micros(@Nullable Object time) {
+        if (time instanceof LocalDateTime local) {
+            boolean isInfinite = local.equals(LocalDateTime.MAX) || local.equals(LocalDateTime.MIN);
+            return isInfinite ? null : Micros.of(local.toInstant(ZoneOffset.UTC));
         }
-        return size;
+        return (Long) time;
     }
 
-    /** The cells within one window that still have rows, with one for each group of those within the other. */
-    private Map<Place, Number[]> merged(TimeWindow kept, TimeWindow together) {
-        Map<Place, Number[]> merged = new HashMap<>();
-        cells.forEach((place, totals) -> {
-            if (place.isWithin(kept)) {
-                merged.merge(place.isWithin(together) ? place.inner() : place, totals, HeapCells::plus);
-            }
-        });
-        merged.values().removeIf(totals -> totals[0].longValue() == 0);
-        return merged;
-    }
-
-    private static Number[] plus(Number[] one, Number[] other) {
-        var sums = new Number[one.length];
-        Arrays.setAll(sums, i -> plus(one[i], other[i]));
-        return sums;
-    }
-
-    private static Number plus(Number one, Number other) {
-        if (one instanceof BigDecimal left && other instanceof BigDecimal right) {
-            BigDecimal sum = left.add(right);
-            return unlessOverflown(sum, sum.precision() > MAX_DECIMAL_DIGITS);
-        }
-        if (one instanceof BigInteger left && other instanceof BigInteger right) {
-            BigInteger sum = left.add(right);
-            return unlessOverflown(sum, sum.bitLength() > MAX_HUGEINT_BITS);
-        }
-        if (one instanceof Long left && other instanceof Long right) {
-            return left + right;
-        }
-        return one instanceof Long ? other : one;
-    }
-
-    private static Number unlessOverflown(Number sum, boolean overflown) {
-        if (overflown) {
-            throw SqlState.NUMERIC_OUT_OF_RANGE.error("a sum is out of range");
-        }
-        return sum;
+    /** Counts what the cells take against the heap's budget. */
+    private boolean fits() {
+        long grownBytes = cells.bytes() - accountedBytes;
+        accountedBytes += grownBytes;
+        return grownBytes == 0 || (owner.accountHeap(grownBytes) && accountedBytes <= maxBytes);
     }
 
     @Override
     public Optional<Partial> read(EngineSession session, PartialQuery query) {
-        List<@Nullable Object[]> rows = new ArrayList<>();
-        Map<Place, Number[]> groups = query.hasWindow() ? merged(query.getWindow(), query.getWindow()) : cells;
-        groups.forEach((place, totals) -> rows.add(rowOf(place.group, totals)));
-        if (rows.isEmpty() && sql.groupCount() == 0) {
-            rows.add(rowOf(List.of(), totalsOf(new Object[sql.totalCount()])));
+        cells.moveTo(query.getWindow());
+        if (!sql.totals().doubts().isEmpty() && isInDoubt()) {
+            return Optional.empty();
         }
-        return Optional.of(new Partial.Ready(RowBatches.of(sql.resultTypes(), rows)));
+        var answer = new HeapAnswer(query, sql, cells.within());
+        answerIsTooLarge = !fits() || answer.bytes() > MAX_ANSWER_BYTES;
+        return answerIsTooLarge ? Optional.empty() : Optional.of(new Partial.Ready(answer.rows()));
     }
 
-    private @Nullable Object[] rowOf(List<@Nullable Object> group, Number[] totals) {
-        List<@Nullable Object> row = new ArrayList<>(group);
-        sql.exactResults().forEach(result -> row.add(result.of(totals)));
-        return row.toArray();
+    private boolean isInDoubt() {
+        return sql.totals().additives().stream()
+                .anyMatch(result -> cells.within().groups().values().stream().anyMatch(result::isInDoubt));
     }
 
     @Override
     public long bytes() {
-        return bytes;
+        return accountedBytes;
     }
 
     @Override
     public void drop() {
-        boolean _ = owner.accountHeap(-bytes);
+        boolean _ = owner.accountHeap(-accountedBytes);
     }
 }

@@ -5,6 +5,7 @@ import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.TimeWindow;
 import io.minitable.sample.store.Lineage;
 import io.minitable.sample.store.ShardView;
+import io.minitable.sample.store.SignedPart;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class KeptResult implements AutoCloseable {
     private @Nullable CellSql sql;
     private @Nullable Lineage lineage;
     private long at;
-    private boolean tooManyForTheHeap;
+    private boolean outgrewTheHeap;
 
     /** Set when the shape has failed or is too large, so that it is scanned until this expires. */
     private boolean givenUp;
@@ -48,15 +49,16 @@ public final class KeptResult implements AutoCloseable {
             CellSql planned = sql == null ? CellSql.plan(session, query, view.prototype()) : sql;
             sql = planned;
             Cells kept = cells;
-            if (current
-                    && kept != null
-                    && kept.suit(query)
-                    && advance(session, kept, query.getWindow(), view, columns)) {
-                Optional<Partial> partial = kept.read(session, query);
-                // A scan clears the doubt about an extreme, but not that about a sum of doubles.
-                if (partial.isPresent() || !planned.hasExtremes()) {
-                    return partial.map(found -> new Answer(found, true));
+            if (current && kept != null) {
+                if (kept.suit(query) && advance(session, kept, query.getWindow(), view, columns)) {
+                    Optional<Partial> partial = kept.read(session, query);
+                    // A scan clears the doubt about an extreme, but not that about a sum of doubles.
+                    if (partial.isPresent()
+                            || (kept.suit(query) && !planned.totals().hasExtremes())) {
+                        return partial.map(found -> new Answer(found, true));
+                    }
                 }
+                outgrewTheHeap |= kept instanceof HeapCells;
             }
             return build(session, planned, query, view, columns)
                     .read(session, query)
@@ -82,45 +84,42 @@ public final class KeptResult implements AutoCloseable {
     }
 
     private Cells build(EngineSession session, CellSql planned, PartialQuery query, ShardView view, String columns) {
-        // An extreme would be in doubt from the start if its cells began with rows taken away.
-        String rows = planned.hasExtremes()
-                ? "(SELECT 1::BIGINT AS _sign, " + columns + " FROM " + view.liveRows(columns) + ")"
-                : view.signedRows(columns);
         lineage = view.lineage();
         at = view.at();
         givenUp = false;
         keep(null);
-        var heap = new HeapCells(owner, planned);
-        if (!tooManyForTheHeap && planned.isPlain() && heap.suit(query) && owner.hasHeapRoom()) {
+        var heap = new HeapCells(owner, planned, query);
+        if (!outgrewTheHeap && planned.isPlain() && heap.suit(query) && owner.hasHeapRoom()) {
             keep(heap);
             session.begin();
             try {
-                if (add(session, heap, rows)) {
+                if (heap.fill(session, view.signedParts(columns), reach)) {
                     return heap;
                 }
             } finally {
                 session.rollBack();
             }
+            outgrewTheHeap = true;
+            keep(null);
         }
-        var table = new TableCells(owner, planned, session, planned.cellsOf(rows, reach));
+        // An extreme would be in doubt from the start if its cells began with rows taken away.
+        String rows = planned.totals().hasExtremes()
+                ? "(SELECT 1::BIGINT AS _sign, " + columns + " FROM " + view.liveRows(columns) + ")"
+                : view.signedRows(columns);
+        var table = new TableCells(owner, planned, session, planned.cellsOf(SignedPart.of(rows), reach));
         keep(table);
         return table;
     }
 
-    private boolean add(EngineSession session, Cells kept, String signedRows) {
-        boolean fits = kept.add(session, signedRows, reach);
-        tooManyForTheHeap |= !fits;
-        return fits;
-    }
-
     private boolean advance(EngineSession session, Cells kept, TimeWindow window, ShardView view, String columns) {
-        Optional<String> changes = view.changesSince(at, columns);
+        Optional<SignedPart> changes = view.changesSince(at, columns);
+        long micros = Math.abs(view.at() - at);
         at = view.at();
         if (changes.isEmpty()) {
             return true;
         }
         reach = reach.movedTo(window);
-        return add(session, kept, changes.get());
+        return kept.advance(session, new Cells.Changes(changes.get(), micros, window, reach));
     }
 
     private void keep(@Nullable Cells newer) {

@@ -47,7 +47,7 @@ public final class KeptResults {
 
     private record Shape(long tableId, KeyRange keys, Rate rate, PartialQuery query) {
         static Shape of(ReadGate.Read read, PartialQuery query) {
-            PartialQuery.Builder shape = query.toBuilder().clearFinish();
+            PartialQuery.Builder shape = query.toBuilder().clearCut().clearFinish();
             if (query.getWindow().hasFromMicros()) {
                 shape.getWindowBuilder().setFromMicros(0);
             }
@@ -149,6 +149,11 @@ public final class KeptResults {
     /** Whether new shapes may go to the heap. The rest of its budget is for the old ones to grow into. */
     boolean hasHeapRoom() {
         return heapBytes.get() < heapBudgetBytes * 3 / 4;
+    }
+
+    /** The most that one shape may take of the heap. */
+    long largestOnHeap() {
+        return Math.min(heapBudgetBytes, budgetBytes) / BUDGET_TO_LARGEST;
     }
 
     /** Counts a change in the heap that cells take, and returns whether they are within its budget. */

@@ -4,6 +4,7 @@ import static com.google.common.math.LongMath.saturatedAdd;
 import static com.google.common.math.LongMath.saturatedSubtract;
 
 import io.minitable.core.Micros;
+import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.TimeWindow;
 
 /**
@@ -50,6 +51,11 @@ record Reach(TimeWindow outer, TimeWindow inner) {
                 && window.getFromMicros() <= inner.getFromMicros()
                 && inner.getToMicros() <= window.getToMicros()
                 && window.getToMicros() <= outer.getToMicros();
+    }
+
+    /** The query for all the rows within reach. */
+    PartialQuery widen(PartialQuery query) {
+        return query.hasWindow() ? query.toBuilder().setWindow(outer).build() : query;
     }
 
     /** This reach without the windows that lie behind one that it covers. */

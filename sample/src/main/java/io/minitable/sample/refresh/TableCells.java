@@ -48,8 +48,9 @@ final class TableCells implements Cells {
     }
 
     @Override
-    public boolean add(EngineSession session, String signedRows, Reach reach) {
-        count += session.execute("INSERT INTO " + table + " " + sql.cellsOf(signedRows, reach));
+    public boolean advance(EngineSession session, Changes changes) {
+        Reach reach = changes.reach();
+        count += session.execute("INSERT INTO " + table + " " + sql.cellsOf(changes.rows(), reach));
         if (count > compactCount * 3 / 2 + owner.spareCells()) {
             owner.countCompaction();
             TableName previous = table;

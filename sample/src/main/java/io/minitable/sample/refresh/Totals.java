@@ -1,161 +1,209 @@
 package io.minitable.sample.refresh;
 
+import static java.util.stream.Collectors.joining;
+
 import io.minitable.protocol.PartialAggregate;
+import io.minitable.protocol.PartialAggregate.Function;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The running totals from which a query's aggregates can be read after rows were added and taken away. They are computed
- * from a row's {@code _sign} and its {@link #arguments}.
+ * from a row's columns and {@link #withArguments arguments}, and are named t0, t1 and so on.
  */
 final class Totals {
     /** The number of rows, which is always the first total. */
     static final String ROWS = "t0";
 
-    private static final String LIMB = Double.toString(Math.scalb(1.0, 62));
-    private static final String SMALLEST_IN_LIMBS = Double.toString(Math.scalb(1.0, -72));
+    private static final Pattern COLUMN = Pattern.compile("c\\d+");
+    private static final double LIMB = Math.scalb(1.0, 62);
+    private static final double SMALLEST_IN_LIMBS = Math.scalb(1.0, -72);
 
     /**
      * One total.
      *
-     * @param function combines both rows and cells
-     * @param type that of the total, for its size
+     * @param input a name, or {@code *} to count all rows
+     * @param type that of the total
+     * @param ofRemoved for an extreme, whether it is that of the rows taken away
      */
-    record Total(String function, String input, String type) {
-        String of(String values) {
-            String call = function + "(" + values + ")";
-            return type.equals("BIGINT") ? call + "::BIGINT" : call;
+    record Total(Function function, String input, String type, boolean ofRemoved) {
+        /** The total of rows that have a {@code _sign}. */
+        String ofSignedRows() {
+            return ofCells(
+                    switch (function) {
+                        case COUNT ->
+                            input.equals("*") ? "_sign" : "CASE WHEN " + input + " IS NULL THEN 0 ELSE _sign END";
+                        case SUM -> "CASE WHEN _sign > 0 THEN " + input + " ELSE -" + input + " END";
+                        default -> "CASE WHEN _sign " + (ofRemoved ? "<" : ">") + " 0 THEN " + input + " END";
+                    });
+        }
+
+        /** Combines many totals. */
+        String ofCells(String totals) {
+            return function == Function.COUNT ? "sum(" + totals + ")::BIGINT" : function + "(" + totals + ")";
         }
 
         /** Combines two totals, either of which may be NULL for none. */
         String ofTwo(String one, String other) {
             return switch (function) {
-                case "min" -> "least(" + one + ", " + other + ")";
-                case "max" -> "greatest(" + one + ", " + other + ")";
+                case MIN -> "least(" + one + ", " + other + ")";
+                case MAX -> "greatest(" + one + ", " + other + ")";
                 default -> "coalesce(" + one + " + " + other + ", " + one + ", " + other + ")";
             };
         }
     }
 
-    /** Where a count or an exact sum stands among the totals. It is NULL while the count at {@code present} is 0. */
-    record ExactResult(int total, OptionalInt present) {
+    /** How a count or a sum follows from a group's totals, which are given by their positions. */
+    sealed interface Additive {
         @Nullable
-        Number of(Number[] totals) {
-            return present.isPresent() && totals[present.getAsInt()].longValue() == 0 ? null : totals[total];
+        Number of(Number[] totals);
+
+        default boolean isInDoubt(Number[] totals) {
+            return false;
+        }
+    }
+
+    private record Count(int count) implements Additive {
+        @Override
+        public Number of(Number[] totals) {
+            return totals[count];
+        }
+    }
+
+    private record ExactSum(int present, int sum) implements Additive {
+        @Override
+        public @Nullable Number of(Number[] totals) {
+            return totals[present].longValue() == 0 ? null : totals[sum];
+        }
+    }
+
+    private record FloatSum(int present, int fitting, int high, int middle, int low) implements Additive {
+        @Override
+        public @Nullable Number of(Number[] totals) {
+            return totals[present].longValue() == 0
+                    ? null
+                    : totals[high].doubleValue()
+                            + (totals[middle].doubleValue() + totals[low].doubleValue() / LIMB) / LIMB;
+        }
+
+        @Override
+        public boolean isInDoubt(Number[] totals) {
+            return !totals[fitting].equals(totals[present]);
         }
     }
 
     private final Map<String, String> arguments = new LinkedHashMap<>();
-    private final Map<Total, String> totals = new LinkedHashMap<>();
+    private final List<Total> totals = new ArrayList<>();
     private final List<String> results = new ArrayList<>();
-    private final List<ExactResult> exactResults = new ArrayList<>();
+    private final List<Additive> additives = new ArrayList<>();
     private final List<String> doubts = new ArrayList<>();
     private boolean hasExtremes;
 
     /** Plans the totals of aggregates whose results have these DuckDB types. */
     Totals(List<PartialAggregate> aggregates, List<String> resultTypes) {
-        count("_sign");
+        count("*");
         for (int i = 0; i < aggregates.size(); i++) {
             results.add(plan(aggregates.get(i), resultTypes.get(i)));
         }
     }
 
+    static String name(int position) {
+        return "t" + position;
+    }
+
     private String plan(PartialAggregate aggregate, String type) {
-        if (aggregate.getArgument().isEmpty() && aggregate.getFilter().isEmpty()) {
-            return countResult(ROWS);
-        }
         String value = argument(aggregate);
-        String present = countOf(value);
-        String ifPresent = "CASE WHEN " + present + " > 0 THEN %s END";
+        int present = count(value);
+        String ifPresent = "CASE WHEN " + name(present) + " > 0 THEN %s END";
         return switch (aggregate.getFunction()) {
-            case COUNT -> countResult(present);
+            case COUNT -> {
+                additives.add(new Count(present));
+                yield "coalesce(" + name(present) + ", 0)";
+            }
             case SUM ->
-                ifPresent.formatted(type.equals("DOUBLE") ? floatSum(value, present) : signedSum(value, present, type));
-            case MIN -> ifPresent.formatted(extreme("min", "<=", value, present, type));
-            case MAX -> ifPresent.formatted(extreme("max", ">=", value, present, type));
+                ifPresent.formatted(type.equals("DOUBLE") ? floatSum(value, present) : sum(value, present, type));
+            case MIN -> ifPresent.formatted(extreme(Function.MIN, "<=", value, present, type));
+            case MAX -> ifPresent.formatted(extreme(Function.MAX, ">=", value, present, type));
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown aggregate " + aggregate);
         };
     }
 
     private String argument(PartialAggregate aggregate) {
-        String value = aggregate.getArgument().isEmpty() ? "true" : aggregate.getArgument();
-        String filtered = aggregate.getFilter().isEmpty()
-                ? value
-                : "CASE WHEN " + aggregate.getFilter() + " THEN " + value + " END";
-        return input(filtered);
+        String value = aggregate.getArgument();
+        if (aggregate.getFilter().isEmpty()) {
+            return value.isEmpty() ? "*" : input(value);
+        }
+        return input("CASE WHEN " + aggregate.getFilter() + " THEN " + (value.isEmpty() ? "true" : value) + " END");
     }
 
     /** Names an expression that is computed once for each row. It may use the names given before. */
     private String input(String expression) {
-        return arguments.computeIfAbsent(expression, _ -> "a" + arguments.size());
+        return COLUMN.matcher(expression).matches()
+                ? expression
+                : arguments.computeIfAbsent(expression, _ -> "a" + arguments.size());
     }
 
-    private String countOf(String value) {
-        return count("CASE WHEN " + value + " IS NULL THEN 0 ELSE _sign END");
+    private int count(String value) {
+        return add(new Total(Function.COUNT, value, "BIGINT", false));
     }
 
-    private String count(String signs) {
-        return add(new Total("sum", signs, "BIGINT"));
-    }
-
-    private String countResult(String count) {
-        exactResults.add(new ExactResult(positionOf(count), OptionalInt.empty()));
-        return "coalesce(" + count + ", 0)";
-    }
-
-    private String signedSum(String value, String present, String type) {
-        String sum = add(new Total("sum", "CASE WHEN _sign > 0 THEN " + value + " ELSE -" + value + " END", type));
+    private String sum(String value, int present, String type) {
+        int sum = add(new Total(Function.SUM, value, type, false));
         if (type.equals("HUGEINT") || type.startsWith("DECIMAL")) {
-            exactResults.add(new ExactResult(positionOf(sum), OptionalInt.of(positionOf(present))));
+            additives.add(new ExactSum(present, sum));
         }
-        return sum;
-    }
-
-    private int positionOf(String total) {
-        return List.copyOf(totals.values()).indexOf(total);
+        return name(sum);
     }
 
     /**
      * Doubles drift under subtraction, so each is cut without loss into three integers of 62 bits. A group that holds a
      * value too large or too small for that is in doubt for as long as it does.
      */
-    private String floatSum(String value, String present) {
-        String fitting = input("CASE WHEN abs(%s) BETWEEN %s AND %s OR %s = 0 THEN %s * _sign::DOUBLE END"
-                .formatted(value, SMALLEST_IN_LIMBS, LIMB, value, value));
-        doubts.add(countOf(fitting) + " <> " + present);
-        String rest = fitting;
-        List<String> limbs = new ArrayList<>();
-        for (int i = 0; i < 3; i++) {
-            limbs.add(add(new Total("sum", rest + "::BIGINT", "HUGEINT")));
-            rest = "((" + rest + " - " + rest + "::BIGINT) * " + LIMB + ")";
+    private String floatSum(String value, int present) {
+        String rest = input("CASE WHEN abs(%1$s) BETWEEN %2$s AND %3$s OR %1$s = 0 THEN %1$s::DOUBLE END"
+                .formatted(value, SMALLEST_IN_LIMBS, LIMB));
+        int fitting = count(rest);
+        doubts.add(name(fitting) + " <> " + name(present));
+        int[] limbs = new int[3];
+        for (int i = 0; i < limbs.length; i++) {
+            String limb = input(rest + "::BIGINT");
+            limbs[i] = add(new Total(Function.SUM, limb, "HUGEINT", false));
+            rest = "((" + rest + " - " + limb + ") * " + LIMB + ")";
         }
-        return "%s + (%s + %s / %s) / %s".formatted(limbs.get(0), limbs.get(1), limbs.get(2), LIMB, LIMB);
+        additives.add(new FloatSum(present, fitting, limbs[0], limbs[1], limbs[2]));
+        return "%s + (%s + %s / %s) / %s".formatted(name(limbs[0]), name(limbs[1]), name(limbs[2]), LIMB, LIMB);
     }
 
     /** The extreme of the rows added is the answer, unless a row as extreme was taken away. */
-    private String extreme(String function, String asExtreme, String value, String present, String type) {
-        String added = add(new Total(function, "CASE WHEN _sign > 0 THEN " + value + " END", type));
-        String removed = add(new Total(function, "CASE WHEN _sign < 0 THEN " + value + " END", type));
-        doubts.add("(" + present + " > 0 AND " + removed + " " + asExtreme + " " + added + ")");
+    private String extreme(Function function, String asExtreme, String value, int present, String type) {
+        String added = name(add(new Total(function, value, type, false)));
+        String removed = name(add(new Total(function, value, type, true)));
+        doubts.add("(" + name(present) + " > 0 AND " + removed + " " + asExtreme + " " + added + ")");
         hasExtremes = true;
         return added;
     }
 
-    private String add(Total total) {
-        return totals.computeIfAbsent(total, _ -> "t" + totals.size());
+    private int add(Total total) {
+        if (!totals.contains(total)) {
+            totals.add(total);
+        }
+        return totals.indexOf(total);
     }
 
-    /** The name of each expression over the table's columns that the totals read. */
-    Map<String, String> arguments() {
-        return arguments;
+    /** Adds the totals' inputs to the rows of a FROM clause. */
+    String withArguments(String from) {
+        return arguments.isEmpty()
+                ? from
+                : arguments.entrySet().stream()
+                        .map(argument -> argument.getKey() + " AS " + argument.getValue())
+                        .collect(joining(", ", "FROM (SELECT *, ", " " + from + ")"));
     }
 
-    /** The name of each total. */
-    Map<Total, String> totals() {
+    List<Total> totals() {
         return totals;
     }
 
@@ -164,9 +212,9 @@ final class Totals {
         return results;
     }
 
-    /** Those of the aggregates that are counts, or sums of integers or decimals. */
-    List<ExactResult> exactResults() {
-        return exactResults;
+    /** Those of the aggregates that are counts, or sums of numbers. */
+    List<Additive> additives() {
+        return additives;
     }
 
     /** Conditions on a group's totals, under any of which its results cannot be trusted. */

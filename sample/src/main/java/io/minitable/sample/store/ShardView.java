@@ -7,6 +7,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.RowLayout;
+import io.minitable.engine.TableName;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -92,19 +93,36 @@ public final class ShardView implements AutoCloseable {
         return union(Stream.concat(bases("1::BIGINT AS _sign, " + columns), unfolded("_sign, " + columns, "")));
     }
 
+    /** The same as {@link #signedRows}, in parts that must be read in one statement. */
+    public List<SignedPart> signedParts(String columns) {
+        return Stream.concat(
+                        Stream.of(new SignedPart(union(bases(columns)), KeyConditions.ALWAYS, true)),
+                        unfolded("_sign, " + columns, "").map(rows -> SignedPart.of("(" + rows + ")")))
+                .toList();
+    }
+
     /**
      * The signed rows that turn the rows as of {@code other}, which may be earlier or later, into those in scope; empty if
      * there are surely none. The lineage must have the changes after both timestamps.
      */
-    public Optional<String> changesSince(long other, String columns) {
-        long from = Math.min(other, scope.at());
-        long to = Math.max(other, scope.at());
-        String sign = other == from ? "_sign, " : "-_sign AS _sign, ";
-        return from == to ? Optional.empty() : changes(sign + columns, from, to, "_ts > " + from);
+    public Optional<SignedPart> changesSince(long other, String columns) {
+        long at = scope.at();
+        if (other >= at) {
+            return changes("-_sign AS _sign, " + columns, at, other, "_ts > " + at)
+                    .filter(_ -> other > at)
+                    .map(SignedPart::of);
+        }
+        List<TableName> tables = changeTables(other, at);
+        return tables.size() == 1
+                ? Optional.of(new SignedPart(tables.getFirst().toString(), changedUpTo(at, "_ts > " + other), false))
+                : changes("_sign, " + columns, other, at, "_ts > " + other).map(SignedPart::of);
     }
 
     private Stream<String> bases(String columns) {
-        return bands.stream().map(band -> "SELECT " + columns + " FROM " + band.base() + where(List.of(band)));
+        return bands.stream().map(band -> {
+            String inScope = inScope(List.of(band));
+            return "SELECT " + columns + " FROM " + band.base() + (inScope.isEmpty() ? "" : " WHERE " + inScope);
+        });
     }
 
     /** The signed rows up to the view's timestamp that the bases of the same statement lack, if there can be any. */
@@ -114,26 +132,34 @@ public final class ShardView implements AutoCloseable {
     }
 
     private Optional<String> changes(String columns, long from, long to, String more) {
-        String ofBands = bands.stream().map(band -> Long.toString(band.id())).collect(joining(", ", "_band IN (", ")"));
-        List<String> selects = generations.stream()
-                .filter(generation -> generation.mayHold(bands, from, to))
-                .map(generation -> "SELECT " + columns + " FROM " + generation.tableFor(bands)
-                        + where(bands, ofBands, "_ts <= " + to, more))
+        List<String> selects = changeTables(from, to).stream()
+                .map(table -> "SELECT " + columns + " FROM " + table + " WHERE " + changedUpTo(to, more))
                 .toList();
         return selects.isEmpty() ? Optional.empty() : Optional.of(union(selects.stream()));
     }
 
-    /** A clause for the rows in scope among those of some bands. */
-    private String where(List<Band> among, String... more) {
+    private List<TableName> changeTables(long from, long to) {
+        return generations.stream()
+                .filter(generation -> generation.mayHold(bands, from, to))
+                .map(generation -> generation.tableFor(bands))
+                .toList();
+    }
+
+    private String changedUpTo(long to, String more) {
+        String ofBands = bands.stream().map(band -> Long.toString(band.id())).collect(joining(", ", "_band IN (", ")"));
+        return inScope(bands, ofBands, "_ts <= " + to, more);
+    }
+
+    /** A conjunction for the rows in scope among those of some bands, or nothing if that is all of them. */
+    private String inScope(List<Band> among, String... more) {
         boolean beyond = among.stream()
                 .anyMatch(band ->
                         Long.compareUnsigned(scope.lastHash(), band.hashes().last()) < 0);
-        String conditions = Stream.concat(
+        return Stream.concat(
                         Stream.of(more),
                         Stream.of(keyCondition, beyond ? RowFormat.hashAtMost(scope.lastHash()) : KeyConditions.ALWAYS))
                 .filter(condition -> !condition.equals(KeyConditions.ALWAYS))
                 .collect(joining(" AND "));
-        return conditions.isEmpty() ? "" : " WHERE " + conditions;
     }
 
     private static String union(Stream<String> selects) {

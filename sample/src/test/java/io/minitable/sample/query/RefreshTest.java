@@ -15,6 +15,7 @@ import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.TimeWindow;
 import io.minitable.sample.refresh.KeptResults;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
@@ -100,10 +101,49 @@ class RefreshTest {
         assertThat(refreshed).isBetween(26, 29);
     }
 
+    /** Few changes are listed, a flood that comes unexpected is totalled after all, and later ones at once. */
+    @Test
+    void everyPanelIsRefreshedExactlyThroughTricklesAndFloods() {
+        var random = new Random(2);
+        replica.kept = new KeptResults(64 << 20, new SimpleMeterRegistry());
+        source.longestPause = SECOND / 100;
+
+        for (int requests : List.of(0, 2, 900, 900, 1, 900)) {
+            long now = replica.churn(requests);
+            for (int panel = 0; panel < Panels.COUNT; panel++) {
+                refreshes(Panels.panel(panel, now, source.schema().columns().size(), random), now);
+            }
+        }
+
+        assertThat(replica.refreshes).hasValueGreaterThan(3 * Panels.COUNT);
+    }
+
+    @Test
+    void aShapeWhoseAnswerIsTooLargeForOnePageMovesToATable() {
+        PartialQuery wide = Panels.grouped("c1 || repeat('x', 100000)")
+                .addAggregates(aggregate(Function.COUNT, ""))
+                .build();
+        PartialQuery fewOfThem = wide.toBuilder()
+                .setLeaders(Panels.leaders(1, 3))
+                .setFinish("SELECT p1 FROM partial")
+                .build();
+        var meters = new SimpleMeterRegistry();
+        replica.kept = new KeptResults(1 << 30, meters);
+        refreshes(fewOfThem, source.now());
+        assertThat(refreshes(fewOfThem, replica.churn(1))).isTrue();
+        assertThat(meters.get(HEAP_BYTES).gauge().value()).isGreaterThan(8 << 20);
+
+        assertThat(refreshes(wide, replica.churn(1))).isFalse();
+
+        assertThat(refreshes(wide, replica.churn(1))).isTrue();
+        assertThat(refreshes(fewOfThem, replica.churn(1))).isTrue();
+        assertThat(meters.get(HEAP_BYTES).gauge().value()).isZero();
+    }
+
     @Test
     void cellsThatOutgrowTheHeapAreScannedOnceAndThenKeptInATable() {
         PartialQuery longOnceRewritten = Panels.grouped(
-                        "c1 || repeat('x', CASE WHEN _commit_ts > " + source.now() + " THEN 20000 ELSE 0 END)")
+                        "c1 || repeat('x', CASE WHEN _commit_ts > " + source.now() + " THEN 100000 ELSE 0 END)")
                 .build();
         replica.kept = new KeptResults(64 << 20, new SimpleMeterRegistry());
         refreshes(longOnceRewritten, source.now());
@@ -133,6 +173,7 @@ class RefreshTest {
             refreshes(hugeOnceRewritten, replica.churn(1));
         }
 
+        assertThat(replica.refreshes).hasPositiveValue();
         assertThatThrownBy(() -> replica.answer(hugeOnceRewritten, KeyRange.ALL, LARGE, source.now()))
                 .hasMessageContaining("verflow");
     }

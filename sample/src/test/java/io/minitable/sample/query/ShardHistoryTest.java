@@ -40,7 +40,7 @@ class ShardHistoryTest {
     private int reads;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("histories", 6));
+        return LongStream.range(0, Long.getLong("histories", 12));
     }
 
     @ParameterizedTest

@@ -39,6 +39,7 @@ final class SourceModel {
                     Column.of("price", ColumnType.numeric(8, 2))),
             "url");
     private long now = 10_000 * SECOND;
+    long longestPause = 8 * SECOND;
 
     SourceModel(Random random) {
         this.random = random;
@@ -68,7 +69,7 @@ final class SourceModel {
     /** Commits some requests, each to a few different keys at one timestamp. */
     synchronized void write(int requests) {
         for (int request = 0; request < requests; request++) {
-            now += 1 + random.nextLong(8 * SECOND);
+            now += 1 + random.nextLong(longestPause);
             random.ints(3, 0, KEYS).distinct().forEach(this::writeKey);
         }
     }

@@ -12,6 +12,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowLayout;
+import io.minitable.engine.query.GroupCuts;
 import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
@@ -158,8 +159,8 @@ final class TestReplica implements AutoCloseable {
         names.add("_commit_ts");
         try (EngineSession session = storage.engine().session()) {
             session.load("model", types, rows);
-            String sql =
-                    PartialSql.finish(query, PartialSql.select(query, "model AS m(" + String.join(",", names) + ")"));
+            String groups = PartialSql.select(query, "model AS m(" + String.join(",", names) + ")");
+            String sql = PartialSql.finish(query, GroupCuts.apply(session, query, groups));
             List<Object[]> answer = session.queryAll(sql);
             answer.add(session.describe(sql).toArray());
             return answer;

@@ -27,7 +27,9 @@ public final class Rounds {
                 Stream.generate(feed::next).takeWhile(Objects::nonNull).forEach(chunks::add);
             }
             answered.put(query, chunks);
-            return chunks.stream().flatMap(chunk -> chunk.rows().stream()).toList();
+            return new Narrowing.Round(
+                    ((Feed.Chunk.Encoded) chunks.element()).batch().getTypesList(),
+                    chunks.stream().flatMap(chunk -> chunk.rows().stream()).toList());
         });
         Queue<Feed.Chunk> known = answered.get(narrowed);
         return known == null ? shards.apply(read.with(narrowed)) : known::poll;

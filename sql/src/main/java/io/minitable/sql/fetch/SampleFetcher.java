@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,11 +82,12 @@ public final class SampleFetcher {
         List<SampleView.Part> parts = SampleView.parts(
                 view.reading().catalog(), read.table().id(), read.ranges().getFirst());
         if (parts.size() == 1) {
-            return new ShardRead(read, view, parts.getFirst(), cancellation).run();
+            return new ShardRead(read, view, parts.getFirst(), 0, cancellation).run();
         }
         var shards = new FanOut(
-                parts.stream()
-                        .<Function<Cancellation, Feed>>map(part -> stop -> new ShardRead(read, view, part, stop).run())
+                IntStream.range(0, parts.size())
+                        .<Function<Cancellation, Feed>>mapToObj(
+                                i -> stop -> new ShardRead(read, view, parts.get(i), i, stop).run())
                         .toList(),
                 parts.size(),
                 parts.size(),
@@ -108,16 +111,19 @@ public final class SampleFetcher {
         private final List<RemoteQuery> running = new ArrayList<>();
         private final List<MinitableException> failures = new ArrayList<>();
 
-        ShardRead(Read.Partial read, SampleView view, SampleView.Part part, Cancellation cancellation) {
+        ShardRead(Read.Partial read, SampleView view, SampleView.Part part, int partNumber, Cancellation cancellation) {
             this.read = read;
             this.view = view;
             this.part = part;
             this.cancellation = cancellation;
-            this.untried = new ArrayDeque<>(inOrderOfPreference());
+            this.untried = new ArrayDeque<>(inOrderOfPreference(partNumber));
         }
 
-        /** Queries of one shape go to the same replica, from any gateway, since that one has their last result. */
-        private List<NodeRef> inOrderOfPreference() {
+        /**
+         * Queries of one shape go to the same replica, from any gateway, since that one has their last result. A shape's
+         * shards take their servers in turn, so that a popular one does not land on one server.
+         */
+        private List<NodeRef> inOrderOfPreference(int partNumber) {
             PartialQuery query = read.query();
             int shape = Objects.hash(
                     String.valueOf(read.rate()),
@@ -125,13 +131,13 @@ public final class SampleFetcher {
                     List.copyOf(query.getOutputsList()),
                     query.getAggregatesList().stream()
                             .map(PartialAggregate::getArgument)
-                            .toList(),
-                    part.shard().getId());
+                            .toList());
             List<NodeRef> replicas = new ArrayList<>(part.shard().getReplicasList());
+            replicas.sort(Comparator.comparing(NodeRef::getId));
             Collections.rotate(
                     replicas,
                     query.getAggregated()
-                            ? new SplittableRandom(shape).nextInt()
+                            ? new SplittableRandom(shape).nextInt() + partNumber
                             : ThreadLocalRandom.current().nextInt());
             Map<Boolean, List<NodeRef>> doubtful = replicas.stream()
                     .collect(Collectors.partitioningBy(replica -> servers.of(replica.getAddress())

@@ -1,15 +1,15 @@
 package io.minitable.sql.plan;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import io.minitable.protocol.PartialQuery;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.value.PgType;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +17,21 @@ import org.jspecify.annotations.Nullable;
  * cannot change the final result. This is sound only because every round is read at the same watermark.
  */
 public interface Narrowing {
+    /** The rows of all the shards, and their DuckDB types. */
+    record Round(List<String> types, List<@Nullable Object[]> rows) {}
+
     /**
      * The query to run instead, which may be one that was asked already. It has the same columns, and maybe more.
      *
      * @param fewRows how many rows of a partial result cost less than narrowing does
-     * @param shards runs a query on all the shards, and gives all their rows
+     * @param shards runs a query on all the shards
      */
-    PartialQuery narrow(PartialQuery query, long fewRows, Function<PartialQuery, List<@Nullable Object[]>> shards);
+    PartialQuery narrow(PartialQuery query, long fewRows, Function<PartialQuery, Round> shards);
 
     /** What the first round does, for {@code EXPLAIN}. */
     String purpose();
 
-    /** Whether groups of these keys are equal exactly when they print alike. */
+    /** Whether groups of these keys are equal exactly when their values in Java are. */
     static boolean canIdentify(List<Binding> keys) {
         return keys.stream()
                 .map(key -> key.value().type())
@@ -39,9 +42,11 @@ public interface Narrowing {
                         || DuckDbSql.type(type).endsWith("]"));
     }
 
-    /** SQL for the first columns of a partial result, together. */
-    static String group(int keyCount) {
-        return IntStream.range(0, keyCount).mapToObj(i -> ", p" + i).collect(joining("", "row(0", ")"));
+    /** A row's group, as a key for a map. */
+    static List<@Nullable Object> group(@Nullable Object[] row, int keyCount) {
+        return Arrays.stream(row, 0, keyCount)
+                .<@Nullable Object>map(value -> value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value)
+                .toList();
     }
 
     static double number(@Nullable Object value) {

@@ -1,5 +1,6 @@
 package io.minitable.sql.plan;
 
+import io.minitable.protocol.Leaders;
 import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.sql.emit.DuckDbSql;
@@ -42,28 +43,28 @@ record NearQuantiles(SqlType type, List<Double> quantiles, boolean withBounds) i
     private record Stretch(int first, int last) {}
 
     @Override
-    public PartialQuery narrow(
-            PartialQuery query, long fewRows, Function<PartialQuery, List<@Nullable Object[]>> shards) {
+    public PartialQuery narrow(PartialQuery query, long fewRows, Function<PartialQuery, Round> shards) {
         int keyCount = query.getOutputsCount() - 1;
         String value = "(" + query.getOutputs(keyCount) + ")";
         List<@Nullable Object[]> histogram = shards.apply(query.toBuilder()
-                .setOutputs(keyCount, bucketOf("CAST(" + value + " AS DOUBLE)"))
-                .clearAggregates()
-                .addAggregates(PartialAggregate.newBuilder().setFunction(PartialAggregate.Function.COUNT))
-                .setFinish("SELECT CAST(%s AS VARCHAR), p%d, p%d FROM %s LIMIT %d"
-                        .formatted(
-                                Narrowing.group(keyCount), keyCount, keyCount + 1, Reads.PARTIAL, MAX_HISTOGRAM_ROWS))
-                .build());
+                        .setOutputs(keyCount, bucketOf("CAST(" + value + " AS DOUBLE)"))
+                        .clearAggregates()
+                        .addAggregates(PartialAggregate.newBuilder().setFunction(PartialAggregate.Function.COUNT))
+                        .clearFinish()
+                        .setLeaders(Leaders.newBuilder().setColumn(keyCount + 1).setCount(MAX_HISTOGRAM_ROWS))
+                        .build())
+                .rows();
         List<@Nullable Object[]> buckets =
-                histogram.stream().filter(row -> row[1] != null).toList();
+                histogram.stream().filter(row -> row[keyCount] != null).toList();
         // Stretches move from one refresh to the next, and each move is a scan, where the plain query is refreshed.
-        double rows =
-                histogram.stream().mapToDouble(row -> Narrowing.number(row[2])).sum();
+        double rows = histogram.stream()
+                .mapToDouble(row -> Narrowing.number(row[keyCount + 1]))
+                .sum();
         boolean areFew = rows < (double) fewRows * (query.getFinish().isEmpty() ? 1 : SENT_TO_FINISHED_COST);
         if (areFew || buckets.isEmpty() || histogram.size() >= MAX_HISTOGRAM_ROWS) {
             return query;
         }
-        List<Stretch> stretches = stretches(wantedBuckets(buckets));
+        List<Stretch> stretches = stretches(wantedBuckets(buckets, keyCount));
         if (stretches.getFirst().first() == -NOT_FINITE || stretches.getLast().last() == NOT_FINITE) {
             return query;
         }
@@ -83,11 +84,11 @@ record NearQuantiles(SqlType type, List<Double> quantiles, boolean withBounds) i
                 .formatted(real, NOT_FINITE, BUCKETS_A_DOUBLING, BUCKET_OFFSET);
     }
 
-    private NavigableSet<Integer> wantedBuckets(List<@Nullable Object[]> histogram) {
-        Map<String, TreeMap<Integer, Double>> groups = new HashMap<>();
+    private NavigableSet<Integer> wantedBuckets(List<@Nullable Object[]> histogram, int keyCount) {
+        Map<List<@Nullable Object>, TreeMap<Integer, Double>> groups = new HashMap<>();
         for (var row : histogram) {
-            groups.computeIfAbsent(String.valueOf(row[0]), _ -> new TreeMap<>())
-                    .merge((int) Narrowing.number(row[1]), Narrowing.number(row[2]), Double::sum);
+            groups.computeIfAbsent(Narrowing.group(row, keyCount), _ -> new TreeMap<>())
+                    .merge((int) Narrowing.number(row[keyCount]), Narrowing.number(row[keyCount + 1]), Double::sum);
         }
         NavigableSet<Integer> wanted = new TreeSet<>();
         for (TreeMap<Integer, Double> counts : groups.values()) {

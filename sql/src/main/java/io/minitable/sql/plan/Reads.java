@@ -2,6 +2,7 @@ package io.minitable.sql.plan;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.protocol.Leaders;
 import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.sql.emit.DuckDbSql;
@@ -37,6 +38,9 @@ final class Reads {
 
     /** With more key ranges than this, tablets scan across the gaps instead. */
     private static final int MAX_TABLET_RANGES = 256;
+
+    private static final Set<PartialAggregate.Function> ADDITIVE =
+            Set.of(PartialAggregate.Function.COUNT, PartialAggregate.Function.SUM);
 
     private final Variables variables;
     private final Function<Scan, Origin> origins;
@@ -163,6 +167,23 @@ final class Reads {
                         .setFinish(DuckDbSql.query(finished))
                         .build()),
                 finished.columns());
+    }
+
+    /** Tells a lone shard that only the groups with the largest of a total are used, if that is a count or a sum. */
+    void expectLeaders(Relation result, Variable total, int count) {
+        partialOf(result).filter(Read.Partial::isOneShard).ifPresent(read -> {
+            PartialQuery query = read.query();
+            int column = result.columns().indexOf(total);
+            if (column >= query.getOutputsCount()
+                    && query.getFinish().isEmpty()
+                    && ADDITIVE.contains(query.getAggregates(column - query.getOutputsCount())
+                            .getFunction())) {
+                var leaders = Leaders.newBuilder().setColumn(column).setCount(count);
+                reads.put(
+                        read.name(),
+                        read.with(query.toBuilder().setFinishNeeds(leaders).build()));
+            }
+        });
     }
 
     /** Has a read of a sample narrowed before it runs. The source cannot be read twice at one time. */

@@ -156,8 +156,10 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
             Scalar total = Trees.definitions(groups.aggregates()).get(rank);
             if (total != null && Merge.in(total).equals(Optional.of(Merge.SUM))) {
                 int column = groups.input().columns().indexOf(total.children().getFirst());
-                reads.narrow(groups.input(), new TopGroups(groups.keys().size(), column, count));
+                reads.narrow(groups.input(), new TopGroups(groups.keys().size(), column, (int) count));
             }
+        } else if (rank instanceof Variable total) {
+            reads.expectLeaders(below, total, (int) count);
         }
         return input;
     }

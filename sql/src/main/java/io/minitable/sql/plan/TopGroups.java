@@ -1,7 +1,7 @@
 package io.minitable.sql.plan;
 
-import static java.util.stream.Collectors.joining;
-
+import io.minitable.engine.RowBatches;
+import io.minitable.protocol.Leaders;
 import io.minitable.protocol.PartialQuery;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,25 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param totalColumn the position of the count or sum in the partial result
  * @param count how many groups are wanted
  */
-record TopGroups(int keyCount, int totalColumn, long count) implements Narrowing {
-    static final long MAX_COUNT = 1_000;
-    private static final long LEAST_LEADERS = 200;
-    private static final long LEADERS_FOR_EACH = 10;
+record TopGroups(int keyCount, int totalColumn, int count) implements Narrowing {
+    static final int MAX_COUNT = 1_000;
+    private static final int LEAST_LEADERS = 200;
+    private static final int LEADERS_FOR_EACH = 10;
 
-    /** Covers the rounding of sums to doubles. */
-    private static final double MARGIN = 1 + 1e-9;
+    /** Covers the rounding of sums to doubles, and to {@code real}. */
+    private static final double MARGIN = 1 + 1e-6;
 
     @Override
-    public PartialQuery narrow(
-            PartialQuery query, long fewRows, Function<PartialQuery, List<@Nullable Object[]>> shards) {
-        long leaderCount = Math.max(LEAST_LEADERS, count * LEADERS_FOR_EACH);
-        String hash = "CAST(hash(" + Narrowing.group(keyCount) + ") AS HUGEINT)";
-        String order = "ORDER BY p" + totalColumn + " DESC NULLS FIRST";
+    public PartialQuery narrow(PartialQuery query, long fewRows, Function<PartialQuery, Round> shards) {
         PartialQuery ownLeaders = query.toBuilder()
-                .setFinish("SELECT *, %s, row_number() OVER (%s) = %d FROM (SELECT * FROM %s %s LIMIT %d)"
-                        .formatted(hash, order, leaderCount, Reads.PARTIAL, order, leaderCount))
+                .setLeaders(Leaders.newBuilder()
+                        .setColumn(totalColumn)
+                        .setCount(Math.max(LEAST_LEADERS, count * LEADERS_FOR_EACH)))
                 .build();
-        List<@Nullable Object[]> leaders = shards.apply(ownLeaders);
+        Round first = shards.apply(ownLeaders);
+        List<@Nullable Object[]> leaders = first.rows();
         List<@Nullable Object[]> lastLeaders = leaders.stream()
                 .filter(row -> Boolean.TRUE.equals(row[row.length - 1]))
                 .toList();
@@ -46,7 +44,7 @@ record TopGroups(int keyCount, int totalColumn, long count) implements Narrowing
         double othersAtMost = lastLeaders.stream()
                 .mapToDouble(row -> Math.max(0, totalOf(row)))
                 .sum();
-        Map<String, Double> known = totals(leaders, 2);
+        Map<List<@Nullable Object>, Double> known = totals(leaders);
         double bar = known.values().stream()
                         .filter(Double::isFinite)
                         .sorted(Comparator.reverseOrder())
@@ -58,15 +56,17 @@ record TopGroups(int keyCount, int totalColumn, long count) implements Narrowing
             return query;
         }
         // A group whose total is NULL so far may sort first.
-        String candidates = known.entrySet().stream()
-                .filter(group -> group.getValue().isNaN() || group.getValue() + othersAtMost >= bar / MARGIN)
-                .map(Map.Entry::getKey)
-                .collect(joining(","));
+        List<@Nullable Object[]> candidates = leaders.stream()
+                .filter(row -> {
+                    // Taken out, so that a group that several shards name is asked for once.
+                    Double total = known.remove(Narrowing.group(row, keyCount));
+                    return total != null && (total.isNaN() || total + othersAtMost >= bar / MARGIN);
+                })
+                .toList();
         PartialQuery allParts = query.toBuilder()
-                .setFinish("SELECT *, CAST(%s AS VARCHAR) FROM %s WHERE %s IN (%s)"
-                        .formatted(Narrowing.group(keyCount), Reads.PARTIAL, hash, candidates))
+                .setOnlyGroups(RowBatches.of(first.types().subList(0, keyCount), candidates))
                 .build();
-        return totals(shards.apply(allParts), 1).values().stream()
+        return totals(shards.apply(allParts).rows()).values().stream()
                                 .filter(total -> total > bar)
                                 .count()
                         >= count
@@ -74,11 +74,11 @@ record TopGroups(int keyCount, int totalColumn, long count) implements Narrowing
                 : query;
     }
 
-    /** The sum of each group's parts, or NaN if one is NULL. The column that names the group is counted from the end. */
-    private Map<String, Double> totals(List<@Nullable Object[]> parts, int nameFromEnd) {
-        Map<String, Double> totals = new HashMap<>();
+    /** The sum of each group's parts, or NaN if one is NULL. */
+    private Map<List<@Nullable Object>, Double> totals(List<@Nullable Object[]> parts) {
+        Map<List<@Nullable Object>, Double> totals = new HashMap<>();
         for (var row : parts) {
-            totals.merge(String.valueOf(row[row.length - nameFromEnd]), totalOf(row), Double::sum);
+            totals.merge(Narrowing.group(row, keyCount), totalOf(row), Double::sum);
         }
         return totals;
     }

@@ -10,6 +10,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
+import io.minitable.engine.query.GroupCuts;
 import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.RowBatch;
@@ -182,8 +183,7 @@ final class LocalTables implements Namespace, AutoCloseable {
         String columns = IntStream.range(0, read.table().schema().columns().size())
                 .mapToObj(i -> "c" + i + ", ")
                 .collect(joining());
-        String sql = PartialSql.finish(
-                read.query(), PartialSql.select(read.query(), "part AS t(" + columns + "_commit_ts)"));
+        String groups = PartialSql.select(read.query(), "part AS t(" + columns + "_commit_ts)");
         Queue<Feed.Chunk> chunks = new ArrayDeque<>();
         for (int part = 0; part < parts; part++) {
             try (EngineSession session = engine.session()) {
@@ -191,6 +191,7 @@ final class LocalTables implements Namespace, AutoCloseable {
                         "part",
                         types(read.table()).stream().map(DuckDbSql::type).toList(),
                         rows.subList(rows.size() * part / parts, rows.size() * (part + 1) / parts));
+                String sql = PartialSql.finish(read.query(), GroupCuts.apply(session, read.query(), groups));
                 RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
                 rowsShipped += batch.getRowCount();
                 chunks.add(new Feed.Chunk.Encoded(batch));
