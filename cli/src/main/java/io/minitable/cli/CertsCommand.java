@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,19 +21,20 @@ final class CertsCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "HOST",
             description =
-                    "The names and addresses by which SQL clients and browsers reach the gateways, besides loopback.")
-    private List<String> hosts = List.of();
+                    "The names and addresses by which SQL clients and browsers reach the gateways, besides loopback. A renewal keeps them by default.")
+    private @Nullable List<String> hosts;
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
-        CertificateAuthority.openOrCreate(dir).issueNodeCertificate(hosts);
+        CertificateAuthority authority = CertificateAuthority.openOrCreate(dir);
+        authority.issueNodeCertificate(hosts == null ? authority.hosts() : hosts);
         System.out.printf("""
-                Wrote the certificates to %s.
+                Wrote the certificates to %s, for the hosts %s.
                   ca.crt, node.crt, node.key  copy to each node (--certs) and Java client
                   ca.crt                      give to SQL clients and browsers
                   ca.key                      keep to yourself, for renewals
-                Gateways then ask for passwords. Give them the first with --set gateway.admin_password_file=FILE.
-                """, dir);
+                Gateways then ask for passwords. Give them the admin's with --set gateway.admin_password_file=FILE.
+                """, dir, String.join(", ", authority.hosts()));
         return 0;
     }
 }

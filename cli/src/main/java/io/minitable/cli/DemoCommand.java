@@ -43,8 +43,9 @@ final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        LocalCluster cluster =
-                LocalCluster.define(Files.createTempDirectory("minitable-demo-"), new Layout(basePort, 3, 2, Map.of()));
+        Layout layout = new Layout(basePort, 3, 2, Map.of());
+        layout.requireFreePorts();
+        LocalCluster cluster = LocalCluster.define(Files.createTempDirectory("minitable-demo-"), layout);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
         System.out.println("Starting 3 controllers, 3 tablet servers, 2 sample servers and 2 gateways...");
         cluster.start();
@@ -78,9 +79,7 @@ final class DemoCommand implements Callable<Integer> {
                       SET minitable.sample = '1%%';  -- or connect to the database minitable@1pct
                       SELECT lang, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 5;
                     """,
-                    ClusterCommand.consoleUrl(cluster),
-                    seconds == null ? " (Ctrl-C here ends the demo)" : "",
-                    ClusterCommand.psqlCommand(cluster));
+                    cluster.consoleUrl(), seconds == null ? " (Ctrl-C here ends the demo)" : "", cluster.psqlCommand());
             Instant next = Collections.min(List.of(end, Instant.now().plus(BETWEEN_COMPARISONS)));
             Thread.sleep(Duration.between(Instant.now(), next));
         } while (Instant.now().isBefore(end));

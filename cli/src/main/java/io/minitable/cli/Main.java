@@ -1,5 +1,6 @@
 package io.minitable.cli;
 
+import io.minitable.cli.cluster.ClusterCommand;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.lab.check.CheckCommand;
 import io.minitable.lab.failures.FailureBenchCommand;

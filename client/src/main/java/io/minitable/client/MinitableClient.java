@@ -1,9 +1,6 @@
 package io.minitable.client;
 
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.minitable.core.Settings;
 import io.minitable.protocol.DescribeTableRequest;
-import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
@@ -11,10 +8,9 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.rpc.net.Address;
 import io.minitable.rpc.net.ProcessEnvironment;
-import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -57,13 +53,7 @@ public final class MinitableClient implements AutoCloseable {
 
     public static MinitableClient connect(List<String> controllerAddresses, ClientOptions options) {
         controllerAddresses.forEach(Address::parse);
-        ProcessEnvironment environment = ProcessEnvironment.start(
-                NodeRef.getDefaultInstance(),
-                new Settings(
-                        Map.of(ProcessEnvironment.CERTIFICATES_SETTING, Objects.toString(options.certificates(), ""))),
-                new CompositeMeterRegistry(),
-                (reason, cause) ->
-                        System.getLogger(MinitableClient.class.getName()).log(Level.ERROR, reason, cause));
+        ProcessEnvironment environment = ProcessEnvironment.startClient(Optional.ofNullable(options.certificates()));
         return new MinitableClient(environment, controllerAddresses, options, environment::close);
     }
 

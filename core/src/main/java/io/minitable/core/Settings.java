@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /**
  * A node's {@code --set name=value} options. A name starts with the part of the node that reads it, as in
- * {@code tablet.split_bytes}. Parts read all of theirs at start, so a name that nobody read is a typing mistake.
+ * {@code tablet.cache_bytes}. Parts read all of theirs at start, so a name that nobody read is a typing mistake.
  */
 public final class Settings {
     private static final Pattern QUANTITY = Pattern.compile("(\\d+) ?([a-z]*)");
@@ -40,7 +40,7 @@ public final class Settings {
     }
 
     public int count(String name, int fallback) {
-        return read(name, fallback, "a whole number", Integer::valueOf);
+        return read(name, fallback, "a whole number", text -> Math.toIntExact(quantity(text, Map.of("", 1L))));
     }
 
     public boolean flag(String name, boolean fallback) {

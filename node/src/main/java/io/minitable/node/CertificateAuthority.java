@@ -1,5 +1,6 @@
 package io.minitable.node;
 
+import io.minitable.core.SqlState;
 import io.minitable.rpc.net.Credentials;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -28,6 +29,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -66,7 +68,24 @@ public final class CertificateAuthority {
             writeKey(dir.resolve(AUTHORITY_KEY_FILE), keys.getPrivate());
             writePem(dir.resolve(Credentials.AUTHORITY_FILE), sign(draft, keys.getPrivate()));
         }
+        if (!Files.exists(dir.resolve(AUTHORITY_KEY_FILE))) {
+            throw SqlState.CONFIGURATION_ERROR.error(
+                    dir + " has no " + AUTHORITY_KEY_FILE + ", so its certificates cannot be renewed",
+                    "Renew them in the folder where they were made, and copy them again.");
+        }
         return new CertificateAuthority(dir);
+    }
+
+    /** The hosts that the nodes' present certificate names, if there is one. */
+    public List<String> hosts() throws IOException, GeneralSecurityException {
+        Path file = dir.resolve(Credentials.CERTIFICATE_FILE);
+        if (!Files.exists(file)) {
+            return List.of();
+        }
+        return new JcaX509CertificateConverter()
+                .getCertificate((X509CertificateHolder) readPem(file)).getSubjectAlternativeNames().stream()
+                        .map(typeAndName -> typeAndName.getLast().toString())
+                        .toList();
     }
 
     /** Writes the certificate that nodes and Java clients present, in place of any that is there. */
@@ -75,6 +94,7 @@ public final class CertificateAuthority {
         GeneralName[] names = Stream.concat(Stream.of("localhost", "127.0.0.1", "::1"), hosts.stream())
                 .map(host ->
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .distinct()
                 .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder draft = draft(certificate.getSubject(), new X500Name("CN=Minitable node"), keys)

@@ -6,8 +6,12 @@ import io.minitable.core.SqlState;
 import io.minitable.rpc.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** What all commands share: how arguments are read and how errors are shown. */
@@ -38,8 +42,8 @@ public final class Commands {
         MinitableException error = MinitableException.from(failure);
         switch (error.getCause()) {
             case IOException cause
-            when error.is(SqlState.INTERNAL_ERROR) -> line.getErr().println("error: " + cause);
-            case UncheckedIOException cause -> line.getErr().println("error: " + cause.getCause());
+            when error.is(SqlState.INTERNAL_ERROR) -> line.getErr().println("error: " + describe(cause));
+            case UncheckedIOException cause -> line.getErr().println("error: " + describe(cause.getCause()));
             case SQLException cause -> line.getErr().println("error: " + cause.getMessage());
             case Throwable cause when error.is(SqlState.INTERNAL_ERROR) -> cause.printStackTrace(line.getErr());
             case null, default -> line.getErr().println("error: " + error.getMessage());
@@ -48,5 +52,15 @@ public final class Commands {
             line.getErr().println("hint: " + error.hint());
         }
         return 1;
+    }
+
+    /** For these, Java's message is only the file's name. */
+    private static String describe(@Nullable IOException failure) {
+        return switch (failure) {
+            case NoSuchFileException file -> file.getFile() + ": no such file or folder";
+            case AccessDeniedException file -> file.getFile() + ": permission denied";
+            case FileAlreadyExistsException file -> file.getFile() + ": a file of that name is in the way";
+            case null, default -> String.valueOf(failure);
+        };
     }
 }

@@ -1,7 +1,9 @@
 package io.minitable.node;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
 import io.minitable.core.DurableFiles;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -11,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -39,7 +42,12 @@ final class DataFolder implements AutoCloseable {
 
     /** Opens the folder of the node with this name and address, making a new identity if the folder is empty. */
     static DataFolder open(Path path, String name, String address) throws IOException {
-        Files.createDirectories(path);
+        if (!Files.isDirectory(path)) {
+            // It will hold rows and password hashes.
+            MoreFiles.createParentDirectories(path);
+            Files.createDirectory(
+                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
         if (!Files.exists(path.resolve(IDENTITY_FILE))) {
             requireEmpty(path);
         }
@@ -54,6 +62,12 @@ final class DataFolder implements AutoCloseable {
                         path, new Identity(FORMAT, new SecureRandom().nextLong(1, Long.MAX_VALUE), name, address));
             }
             return new DataFolder(path, lock, readIdentity(path, name, address));
+        } catch (JsonProcessingException damaged) {
+            lock.close();
+            throw refusal(
+                    path,
+                    "has a damaged " + IDENTITY_FILE,
+                    "Start the node with an empty folder: it is then rebuilt from the others.");
         } catch (IOException | RuntimeException refused) {
             lock.close();
             throw refused;

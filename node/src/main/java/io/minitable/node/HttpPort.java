@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Serves {@code /health} and {@code /metrics}, over TLS if the node has certificates. */
 public final class HttpPort {
@@ -22,16 +22,20 @@ public final class HttpPort {
 
     private HttpPort() {}
 
-    static HttpServer open(NodeOptions options, PrometheusMeterRegistry meters, BooleanSupplier isHealthy)
+    static HttpServer open(NodeOptions options, PrometheusMeterRegistry meters, Supplier<Optional<String>> troubles)
             throws IOException {
         HttpServer server =
                 bind(options.listenOn(options.httpPort()), ProcessEnvironment.credentials(options.settings()));
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/health", exchange -> {
-            boolean healthy = isHealthy.getAsBoolean();
+            Optional<String> trouble = troubles.get();
             exchange.getResponseHeaders()
                     .set(PROCESS_HEADER, Long.toString(ProcessHandle.current().pid()));
-            respond(exchange, healthy ? 200 : 503, "text/plain", healthy ? "ok\n" : "not serving\n");
+            respond(
+                    exchange,
+                    trouble.isEmpty() ? 200 : 503,
+                    "text/plain",
+                    trouble.map(why -> "not serving: " + why).orElse("ok") + "\n");
         });
         server.createContext(
                 "/metrics", exchange -> respond(exchange, 200, "text/plain; version=0.0.4", meters.scrape()));

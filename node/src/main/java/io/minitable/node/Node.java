@@ -20,13 +20,11 @@ import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.SampleRole;
 import io.minitable.tablet.TabletRole;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -42,21 +40,16 @@ final class Node {
     private static final long SECONDS_TO_SHUT_DOWN_A_ROLE = 10;
 
     private final DataFolder folder;
-    private final List<Role> roles;
+    private final SequencedMap<String, Role> roles;
     private volatile boolean stopping;
 
-    private Node(DataFolder folder, List<Role> roles) {
+    private Node(DataFolder folder, SequencedMap<String, Role> roles) {
         this.folder = folder;
         this.roles = roles;
     }
 
     static Node start(NodeOptions options) throws IOException {
-        // A new folder is bound to the node's address for good, so a port that is taken must be found first.
-        requireFree(options, options.address().port(), "--port");
-        requireFree(options, options.httpPort(), "--http-port");
-        if (options.roles().contains(RoleName.GATEWAY)) {
-            requireFree(options, options.sqlPort(), "--sql-port");
-        }
+        options.requireFreePorts();
         DataFolder folder = DataFolder.open(
                 options.dataDir(), options.name(), options.address().toString());
         PrometheusMeterRegistry meters = newMeters();
@@ -73,31 +66,20 @@ final class Node {
                 options.controllers(),
                 options.roles().stream().map(RoleName::toMessage).toList(),
                 folder.path());
-        List<Role> roles = new ArrayList<>(List.of(agent));
+        SequencedMap<String, Role> roles = new LinkedHashMap<>(Map.of("link to the controllers", agent));
         for (RoleName role : options.roles()) {
             Environment own = role == busiest ? environment : environment.withNewLoop(role.toString());
-            roles.add(startRole(role, own, agent, folder.of(role)));
+            roles.put(role + " role", startRole(role, own, agent, folder.of(role)));
         }
-        refuseUnknownSettings(options);
+        options.refuseUnknownSettings();
 
         Node node = new Node(folder, roles);
-        HttpServer http = HttpPort.open(options, meters, node::isHealthy);
+        HttpServer http = HttpPort.open(options, meters, node::trouble);
         if (options.roles().contains(RoleName.GATEWAY)) {
             Console.serve(http, environment, agent, options.listenOn(options.sqlPort()));
         }
         LOG.info("Node {} started as {} at {}", options.name(), options.roles(), options.address());
         return node;
-    }
-
-    private static void requireFree(NodeOptions options, int port, String option) throws IOException {
-        InetSocketAddress address = options.listenOn(port);
-        try (ServerSocket trial = new ServerSocket()) {
-            trial.bind(address);
-        } catch (BindException taken) {
-            throw SqlState.CONFIGURATION_ERROR.error(
-                    "cannot listen on %s:%d: %s".formatted(address.getHostString(), port, taken.getMessage()),
-                    "Stop what uses the port, or choose another " + option + " (for a local cluster, --base-port).");
-        }
     }
 
     private static Role startRole(RoleName role, Environment environment, NodeAgent agent, Path dataDir) {
@@ -123,22 +105,6 @@ final class Node {
         return meters;
     }
 
-    /** One list of settings may be given to all nodes, so those of a role that this node lacks are let pass. */
-    private static void refuseUnknownSettings(NodeOptions options) {
-        List<String> prefixesOfOthers = new ArrayList<>(Arrays.stream(RoleName.values())
-                .filter(role -> !options.roles().contains(role))
-                .map(role -> role + ".")
-                .toList());
-        if (!options.roles().contains(RoleName.TABLET) && !options.roles().contains(RoleName.CONTROLLER)) {
-            prefixesOfOthers.add("replication.");
-        }
-        for (String name : options.settings().unread()) {
-            if (prefixesOfOthers.stream().noneMatch(name::startsWith)) {
-                throw SqlState.CONFIGURATION_ERROR.error("there is no setting " + name, "See docs/settings.md.");
-            }
-        }
-    }
-
     private static void halt(String reason, Throwable cause) {
         if (MinitableException.from(cause).is(SqlState.CONFIGURATION_ERROR)) {
             LOG.error("Halting: {} ({})", reason, cause.getMessage());
@@ -148,18 +114,26 @@ final class Node {
         Runtime.getRuntime().halt(HALT_STATUS);
     }
 
-    private boolean isHealthy() {
-        return !stopping && roles.stream().allMatch(Role::isHealthy);
+    /** Why the node does not serve, if it does not. */
+    private Optional<String> trouble() {
+        if (stopping) {
+            return Optional.of("it is stopping");
+        }
+        return roles.entrySet().stream()
+                .filter(role -> !role.getValue().isHealthy())
+                .map(role -> "its " + role.getKey() + " is not ready")
+                .findFirst();
     }
 
     /** Stops the roles in the order in which they depend on each other: gateway first, agent last. */
     void shutDown() {
         stopping = true;
-        for (Role role : roles.reversed()) {
+        LOG.info("Stopping, and handing over what it leads");
+        for (Map.Entry<String, Role> role : roles.reversed().entrySet()) {
             try {
-                role.shutDown().get(SECONDS_TO_SHUT_DOWN_A_ROLE, TimeUnit.SECONDS);
+                role.getValue().shutDown().get(SECONDS_TO_SHUT_DOWN_A_ROLE, TimeUnit.SECONDS);
             } catch (ExecutionException | TimeoutException | InterruptedException unfinished) {
-                LOG.warn("{} did not shut down cleanly: {}", role.getClass().getSimpleName(), unfinished.toString());
+                LOG.warn("The {} did not shut down cleanly: {}", role.getKey(), unfinished.toString());
             }
         }
         LOG.info("Stopped. The data is in {}", folder.path());

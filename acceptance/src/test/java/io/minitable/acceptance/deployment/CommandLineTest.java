@@ -2,19 +2,30 @@ package io.minitable.acceptance.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.minitable.acceptance.PortBlock;
 import io.minitable.acceptance.Program;
+import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
+import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
+import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +59,11 @@ class CommandLineTest {
                 .get("nodes")
                 .valueStream()
                 .toList();
+    }
+
+    private static void kill(LocalNode node) {
+        node.process().ifPresent(ProcessHandle::destroyForcibly);
+        await().atMost(TestCluster.PATIENCE).until(() -> node.process().isEmpty());
     }
 
     private String node(String more) throws Exception {
@@ -85,6 +101,7 @@ class CommandLineTest {
         LocalCluster.open(folder.resolve("c")).kill();
         assertThat(run(0, "cluster status --dir c")).containsPattern("tablet-1 +down");
         assertThat(run(1, "cluster start --dir c --set tablet.tik=1s")).contains("there is no setting tablet.tik");
+        LocalCluster.open(folder.resolve("c")).nodes(RoleName.TABLET).forEach(CommandLineTest::kill);
         assertThat(run(1, "cluster start --dir c --tablet-servers 2")).contains("not fewer");
         run(0, "cluster start --dir c");
         run(0, workload + "--phases verify");
@@ -102,16 +119,83 @@ class CommandLineTest {
         String start = "cluster start --dir c --tablet-servers 1 --sample-servers 1 --certs certs --base-port "
                 + ports.first();
         assertThat(run(1, start)).contains("its admin has none", "gateway.admin_password_file");
+        LocalCluster.open(folder.resolve("c")).nodes(RoleName.GATEWAY).forEach(CommandLineTest::kill);
         Path password = Files.writeString(folder.resolve("password"), "\n");
         assertThat(run(1, start + " --set gateway.admin_password_file=" + password))
                 .contains("is empty");
+        LocalCluster.open(folder.resolve("c")).nodes(RoleName.GATEWAY).forEach(CommandLineTest::kill);
         Files.writeString(password, "sesame\n");
-        run(0, start + " --set gateway.admin_password_file=" + password);
+        run(0, start + " --set gateway.admin_password_file=password");
 
         assertThat(nodes()).allMatch(node -> node.get("healthy").asBoolean());
         String url = "jdbc:postgresql://127.0.0.1:" + ports.first() + "/minitable?sslmode=disable";
         assertThatThrownBy(() -> DriverManager.getConnection(url, "minitable", ""))
                 .hasMessageContaining("only encrypted");
+
+        String status = "cluster status --join 127.0.0.1:" + (ports.first() + 2);
+        assertThat(run(0, status + " --certs certs"))
+                .containsPattern("tablet-1 +up +tablet +127.0.0.1:")
+                .containsPattern("controller-\\d +up \\(leader\\)")
+                .contains("There are no tables.");
+        assertThat(run(1, status)).contains("cannot be reached", "certificates");
+        run(0, "certs --dir other");
+        assertThat(run(1, "cluster start --dir c --certs other")).contains("cannot change its --certs");
+    }
+
+    @Test
+    void aStartThatLosesANodeNamesItAndLeavesTheOthersServing() throws Exception {
+        LocalCluster cluster = LocalCluster.define(folder.resolve("c"), new Layout(ports.first(), 1, 1, Map.of()));
+        cluster.start();
+        // Paused, this node keeps the next start waiting.
+        LocalNode sample = cluster.nodes(RoleName.SAMPLE).getFirst();
+        sample.signal("STOP");
+        List<LocalNode> gateways = cluster.nodes(RoleName.GATEWAY);
+        gateways.forEach(CommandLineTest::kill);
+
+        try (Program start = Program.minitable(folder, "cluster", "start", "--dir", "c")) {
+            await().atMost(TestCluster.PATIENCE).until(() -> gateways.stream().allMatch(LocalNode::isHealthy));
+            kill(gateways.getLast());
+            assertThat(start.awaitExit(1)).contains("gateway-2 was ended by signal 9", "left running");
+        }
+        assertThat(gateways.getFirst().isHealthy()).isTrue();
+    }
+
+    @Test
+    void aClusterWhosePortIsTakenLeavesItsFolderFreeForOtherPorts() throws Exception {
+        try (var _ = new ServerSocket(ports.first(), 1, InetAddress.getLoopbackAddress())) {
+            assertThat(run(1, "cluster start --dir c --base-port " + ports.first()))
+                    .contains("cannot listen on 127.0.0.1:" + ports.first(), "--base-port");
+        }
+        assertThat(folder.resolve("c")).doesNotExist();
+    }
+
+    @Test
+    void aRenewedCertificateKeepsItsHosts() throws Exception {
+        String first = run(0, "certs --dir certs --hosts sql.example,127.0.0.9");
+        assertThat(first).contains("sql.example, 127.0.0.9");
+        assertThat(run(0, "certs --dir certs")).isEqualTo(first);
+
+        Files.delete(folder.resolve("certs/ca.key"));
+        assertThat(run(1, "certs --dir certs")).contains("has no ca.key");
+    }
+
+    @Test
+    void aNodeWithoutControllersSaysSoAndLeavesNoLibraryBehindWhenKilled() throws Exception {
+        String arguments = "node --roles tablet --data-dir d --join 127.0.0.1:%d --port %d"
+                .formatted(ports.first(), ports.first() + 2);
+        URI health = URI.create("http://127.0.0.1:" + (ports.first() + 3) + "/health");
+        try (Program node = Program.minitable(folder, arguments.split(" "));
+                HttpClient http = HttpClient.newHttpClient()) {
+            await().atMost(TestCluster.PATIENCE).ignoreExceptions().untilAsserted(() -> {
+                assertThat(node.output()).contains("Connection refused");
+                assertThat(http.send(HttpRequest.newBuilder(health).build(), BodyHandlers.ofString())
+                                .body())
+                        .isEqualTo("not serving: its link to the controllers is not ready\n");
+            });
+        }
+        assertThat(folder.toFile().list()).noneMatch(name -> name.contains("rocksdb"));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve("d"))))
+                .isEqualTo("rwx------");
     }
 
     @Test
@@ -137,6 +221,7 @@ class CommandLineTest {
             assertThat(node("--data-dir d"))
                     .contains("cannot listen on 127.0.0.1:" + (ports.first() + 3), "--http-port");
         }
+        assertThat(node("--data-dir d --http-port " + (ports.first() + 2))).contains("--port and --http-port are both");
         assertThat(folder.resolve("d")).doesNotExist();
     }
 
@@ -146,6 +231,11 @@ class CommandLineTest {
         Files.writeString(data.resolve("thesis.tex"), "years of work");
         assertThat(node("--data-dir d")).contains("not a Minitable data folder");
         assertThat(data.toFile().list()).containsExactly("thesis.tex");
+
+        assertThat(node("--data-dir d/thesis.tex")).contains("thesis.tex: a file of that name is in the way");
+
+        Files.writeString(data.resolve("node.json"), "{\"format\": 1, ");
+        assertThat(node("--data-dir d")).contains("has a damaged node.json");
 
         Files.writeString(data.resolve("node.json"), "{\"format\": 2}");
         assertThat(node("--data-dir d")).contains("has format 2", "reads format 1");

@@ -48,14 +48,29 @@ class MutualTlsTest {
         try (HttpClient browser = browserTrusting(ours)) {
             await().atMost(TestCluster.PATIENCE).ignoreExceptions().until(() -> get(browser, "/health", "") == 200);
 
+            hangUpDuringHandshakes(ours);
             assertThatThrownBy(() -> openTable(ours, TestCluster.PATIENCE)).hasMessageContaining("does not exist");
+            assertThat(gateway.node().output()).doesNotContain("Closing the connection");
             assertThatThrownBy(() -> openTable(stranger, Duration.ofSeconds(2)))
                     .hasMessageContaining("cannot be reached");
             assertThatThrownBy(() -> openTable(null, Duration.ofSeconds(2))).hasMessageContaining("cannot be reached");
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat(gateway.node().output())
+                            .contains("Closing the connection", "cluster's certificates"));
             for (String page : List.of("/", "/api/overview")) {
                 assertThat(get(browser, page, "minitable:")).isEqualTo(401);
                 assertThat(get(browser, page, "minitable:wrong")).isEqualTo(401);
                 assertThat(get(browser, page, "minitable:sesame")).isEqualTo(200);
+            }
+        }
+    }
+
+    private void hangUpDuringHandshakes(Path certificates) throws InterruptedException {
+        for (int millis = 0; millis < 40; millis++) {
+            try (MinitableClient client = MinitableClient.connect(
+                    List.of(gateway.controllerAddress()), ClientOptions.DEFAULTS.withCertificates(certificates))) {
+                var _ = client.tableAsync("none");
+                Thread.sleep(millis / 2);
             }
         }
     }

@@ -33,6 +33,7 @@ public final class NodeAgent implements Cluster, Role {
     private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(1_500);
+    private static final Duration BETWEEN_COMPLAINTS = Duration.ofSeconds(10);
 
     /** Until the bounds are this close, as they are not after a search for the leader, heartbeats come faster. */
     private static final double SHARP_CLOCK_SECONDS = 0.01;
@@ -51,6 +52,7 @@ public final class NodeAgent implements Cluster, Role {
     private volatile long clusterId;
     private int quickHeartbeatsLeft = MAX_QUICK_HEARTBEATS;
     private String lastComplaint = "";
+    private long lastComplaintNanos;
     private volatile boolean stopped;
 
     private NodeAgent(
@@ -157,7 +159,10 @@ public final class NodeAgent implements Cluster, Role {
 
     private void complain(MinitableException error) {
         failedHeartbeats.increment();
-        if (!lastComplaint.equals(error.state().code())) {
+        long nowNanos = environment.loop().nanoTime();
+        if (!lastComplaint.equals(error.state().code())
+                || nowNanos - lastComplaintNanos > BETWEEN_COMPLAINTS.toNanos()) {
+            lastComplaintNanos = nowNanos;
             LOG.warn("Heartbeat failed, and will be repeated: {}", error.getMessage());
             lastComplaint = error.state().code();
         }

@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param adminPassword that of the built-in admin, until ALTER ROLE sets one
  */
 public record Security(@Nullable SslContext tls, @Nullable ScramVerifier adminPassword) {
+    public static final String PASSWORD_FILE_SETTING = "gateway.admin_password_file";
+
     public static Security read(Settings settings, boolean isLoopback) {
         Optional<Credentials> credentials = ProcessEnvironment.credentials(settings);
-        String passwordFile = settings.text("gateway.admin_password_file", "");
+        String passwordFile = settings.text(PASSWORD_FILE_SETTING, "");
         if (!isLoopback && credentials.isEmpty()) {
             throw SqlState.CONFIGURATION_ERROR.error(
                     "a gateway that listens beyond loopback needs certificates", "Make them with: minitable certs");

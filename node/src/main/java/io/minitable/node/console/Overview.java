@@ -4,7 +4,7 @@ import io.minitable.control.ControlClient;
 import io.minitable.control.SampleProgress;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
-import io.minitable.protocol.NodeListing;
+import io.minitable.node.NodeSummary;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TableSampleStatus;
 import io.minitable.protocol.TabletListing;
@@ -17,7 +17,6 @@ import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 
 /** Gathers what the console's page shows. */
 final class Overview {
@@ -27,7 +26,7 @@ final class Overview {
     private final ControlClient controllers;
     private final SampleTrends trends;
 
-    record Page(List<TableRow> tables, List<NodeRow> nodes, List<TabletRow> tablets, int tabletCount) {}
+    record Page(List<TableRow> tables, List<NodeSummary> nodes, List<TabletRow> tablets, int tabletCount) {}
 
     record TableRow(
             String name,
@@ -39,8 +38,6 @@ final class Overview {
 
     /** The share is of the rows of the table's largest sample. */
     record SampleRow(String rate, boolean ready, double progress, double share) {}
-
-    record NodeRow(String name, List<String> roles, String address, String state, int replicas, int leaders) {}
 
     record TabletRow(
             String table,
@@ -64,7 +61,7 @@ final class Overview {
         return new Page(
                 cluster.catalog().tables().stream().map(this::row).toList(),
                 Futures.await(controllers.listNodes()).stream()
-                        .map(Overview::row)
+                        .map(NodeSummary::of)
                         .toList(),
                 tablets.stream()
                         .sorted(Comparator.comparing(tablet -> tablet.getState().equals("ready")))
@@ -92,18 +89,6 @@ final class Overview {
                 status.getAuditedRows(),
                 status.getAuditMismatches(),
                 trends.points(table.id()));
-    }
-
-    private static NodeRow row(NodeListing listing) {
-        return new NodeRow(
-                listing.getNode().getNode().getName(),
-                listing.getNode().getRolesList().stream()
-                        .map(role -> role.name().toLowerCase(Locale.ROOT))
-                        .toList(),
-                listing.getNode().getNode().getAddress(),
-                listing.getState(),
-                listing.getReplicas(),
-                listing.getLeaders());
     }
 
     private static TabletRow row(TabletListing listing) {

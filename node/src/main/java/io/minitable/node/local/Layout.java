@@ -1,8 +1,12 @@
 package io.minitable.node.local;
 
 import io.minitable.core.SqlState;
+import io.minitable.node.Ports;
 import io.minitable.node.RoleName;
 import io.minitable.rpc.net.ProcessEnvironment;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +35,10 @@ public record Layout(int basePort, int tabletServers, int sampleServers, Map<Str
             String name, RoleName role, int port, @Nullable Integer sqlPort) {
         public int httpPort() {
             return port + 1;
+        }
+
+        List<Integer> ports() {
+            return sqlPort == null ? List.of(port, httpPort()) : List.of(sqlPort, port, httpPort());
         }
 
         public String address() {
@@ -78,6 +86,15 @@ public record Layout(int basePort, int tabletServers, int sampleServers, Map<Str
             slots.add(new Slot(role + "-" + (i + 1), role, basePort + firstPortOffset + 2 * i, sqlPort));
         }
         return slots;
+    }
+
+    /** Fails if another program has one of the ports. */
+    public void requireFreePorts() throws IOException {
+        for (Slot slot : slots()) {
+            for (int port : slot.ports()) {
+                Ports.requireFree(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), "--base-port");
+            }
+        }
     }
 
     public List<String> controllerAddresses() {

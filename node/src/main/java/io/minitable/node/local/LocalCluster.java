@@ -6,6 +6,7 @@ import io.minitable.core.DurableFiles;
 import io.minitable.core.SqlState;
 import io.minitable.node.RoleName;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,15 @@ public final class LocalCluster {
                         "there is no cluster in " + dir, "Make one with: minitable cluster start --dir " + dir));
     }
 
+    /** The same folder with a layout that is not recorded in it. */
+    public LocalCluster with(Layout other) throws IOException {
+        return new LocalCluster(dir, other);
+    }
+
+    public Path logsDir() {
+        return dir.resolve(LocalNode.LOGS_DIR);
+    }
+
     public Path dir() {
         return dir;
     }
@@ -76,41 +86,45 @@ public final class LocalCluster {
                 .toList();
     }
 
+    public String psqlCommand() {
+        return "psql -h 127.0.0.1 -p " + layout.basePort() + " -U minitable minitable";
+    }
+
+    public URI consoleUrl() {
+        return nodes(RoleName.GATEWAY).getFirst().url("/");
+    }
+
     /**
-     * Starts the nodes that are down, and returns when the cluster takes SQL.
+     * Starts the nodes that are down, and returns when the cluster takes SQL. If a node stops meanwhile, it fails and
+     * leaves the others running.
      *
      * @return the nodes that were still catching up a minute after that
      */
     public List<LocalNode> start() throws IOException {
+        List<WatchedNode> watched = new ArrayList<>();
         for (LocalNode node : nodes()) {
-            node.launch();
+            watched.add(WatchedNode.launch(node));
         }
-        if (!awaitHealthy(nodes(RoleName.GATEWAY), START_TIMEOUT).isEmpty()) {
-            throw SqlState.UNAVAILABLE.error("the cluster does not take SQL", "See the logs in " + dir.resolve("logs"));
+        if (!awaitHealthy(nodes(RoleName.GATEWAY), START_TIMEOUT, watched).isEmpty()) {
+            throw SqlState.UNAVAILABLE.error("the cluster does not take SQL. Its logs are in " + logsDir());
         }
-        return awaitHealthy(nodes(), CATCH_UP_TIMEOUT);
+        return awaitHealthy(nodes(), CATCH_UP_TIMEOUT, watched);
     }
 
-    private List<LocalNode> awaitHealthy(List<LocalNode> nodes, Duration timeout) throws IOException {
+    /** Gives those of the nodes that do not serve after the timeout. */
+    private static List<LocalNode> awaitHealthy(List<LocalNode> nodes, Duration timeout, List<WatchedNode> watched)
+            throws IOException {
         List<LocalNode> waiting = new ArrayList<>(nodes);
         await(timeout, () -> {
             waiting.removeIf(LocalNode::isHealthy);
-            return waiting.isEmpty() || firstDown().isPresent();
+            return waiting.isEmpty() || watched.stream().anyMatch(WatchedNode::hasStopped);
         });
-        Optional<LocalNode> down = firstDown();
-        if (down.isPresent()) {
-            List<String> log = Files.readAllLines(down.get().logFile());
-            throw SqlState.UNAVAILABLE.error("node %s has stopped. The end of %s:%n%s"
-                    .formatted(
-                            down.get().name(),
-                            down.get().logFile(),
-                            String.join("\n", log.subList(Math.max(0, log.size() - 20), log.size()))));
+        for (WatchedNode node : watched) {
+            if (node.hasStopped()) {
+                throw SqlState.UNAVAILABLE.error(node.describeStop());
+            }
         }
         return waiting;
-    }
-
-    private Optional<LocalNode> firstDown() {
-        return nodes().stream().filter(node -> node.process().isEmpty()).findFirst();
     }
 
     /** Asks every node to stop, and kills those that do not. */
@@ -126,7 +140,7 @@ public final class LocalCluster {
         await(STOP_TIMEOUT, this::isStopped);
     }
 
-    private boolean isStopped() {
+    public boolean isStopped() {
         return nodes().stream().allMatch(node -> node.process().isEmpty());
     }
 

@@ -32,6 +32,8 @@ public final class LocalNode {
     /** More options for the JVMs of the nodes, separated by spaces. They come last, so they win. */
     public static final String JAVA_OPTIONS_VARIABLE = "MINITABLE_JAVA_OPTIONS";
 
+    static final String LOGS_DIR = "logs";
+
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
     private static final LoadingCache<Optional<Path>, HttpClient> HTTP_CLIENTS =
             CacheBuilder.newBuilder().maximumSize(4).build(CacheLoader.from(LocalNode::newHttpClient));
@@ -80,7 +82,7 @@ public final class LocalNode {
     }
 
     public Path logFile() {
-        return clusterDir.resolve("logs").resolve(slot.name() + ".log");
+        return clusterDir.resolve(LOGS_DIR).resolve(slot.name() + ".log");
     }
 
     private Path runDir() {
@@ -104,10 +106,10 @@ public final class LocalNode {
         }
     }
 
-    /** Starts the process unless it is running, and does not wait for it to serve. */
-    public void launch() throws IOException {
+    /** Starts the process and gives it, unless it is running. It does not wait for it to serve. */
+    public Optional<Process> launch() throws IOException {
         if (process().isPresent()) {
-            return;
+            return Optional.empty();
         }
         // It is the JVM's temporary folder too, where a killed process leaves the native libraries that it unpacked.
         if (Files.exists(runDir())) {
@@ -123,7 +125,11 @@ public final class LocalNode {
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
         Process process = builder.start();
         process.getOutputStream().close();
-        Files.writeString(runDir().resolve("pid"), Long.toString(process.pid()));
+        // Another command may read it at any moment, so it appears whole.
+        Files.move(
+                Files.writeString(runDir().resolve("pid.draft"), Long.toString(process.pid())),
+                runDir().resolve("pid"));
+        return Optional.of(process);
     }
 
     private static String absoluteClassPath() {
@@ -193,11 +199,14 @@ public final class LocalNode {
         return get(path).map(HttpResponse::body);
     }
 
-    private Optional<HttpResponse<String>> get(String path) {
+    URI url(String path) {
         String scheme = layout.certificates().isPresent() ? "https" : "http";
-        HttpRequest request = HttpRequest.newBuilder(URI.create(scheme + "://127.0.0.1:" + slot.httpPort() + path))
-                .timeout(HTTP_TIMEOUT)
-                .build();
+        return URI.create(scheme + "://127.0.0.1:" + slot.httpPort() + path);
+    }
+
+    private Optional<HttpResponse<String>> get(String path) {
+        HttpRequest request =
+                HttpRequest.newBuilder(url(path)).timeout(HTTP_TIMEOUT).build();
         return HTTP_CLIENTS
                 .getUnchecked(layout.certificates())
                 .sendAsync(request, HttpResponse.BodyHandlers.ofString())

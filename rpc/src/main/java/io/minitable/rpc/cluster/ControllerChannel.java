@@ -57,6 +57,7 @@ public final class ControllerChannel {
         private final Q request;
         private final Duration attemptTimeout;
         private final Backoff backoff;
+        private String reason = "";
 
         Call(Method<Q, R> method, Q request, Duration attemptTimeout, Backoff backoff) {
             this.method = method;
@@ -86,9 +87,13 @@ public final class ControllerChannel {
                         ? redirect.leaderAddress()
                         : addresses.get((addresses.indexOf(target) + 1) % addresses.size());
             }
+            // An attempt that the deadline cut short says less than the one before it.
+            if (reason.isEmpty() || !backoff.remaining(attemptTimeout).isZero()) {
+                reason = error.getMessage();
+            }
             if (!result.isDone() && !backoff.retry(this::attempt)) {
                 result.completeExceptionally(
-                        SqlState.UNAVAILABLE.error("the controllers cannot be reached (" + error.getMessage() + ")"));
+                        SqlState.UNAVAILABLE.error("the controllers cannot be reached (" + reason + ")"));
             }
         }
     }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** What both ends of a connection share: frames in, and frames out gathered over a turn. On the I/O loop only. */
@@ -28,6 +30,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final List<ByteBuf> gathered = new ArrayList<>();
     private @Nullable Channel channel;
     private long gatheredBytes;
+    private boolean hasReceived;
     private boolean closed;
 
     abstract void onFrame(Frame frame) throws IOException;
@@ -91,27 +94,43 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
+        hasReceived = true;
         onFrame(Frame.read(bytes));
     }
 
     @Override
     public final void channelInactive(ChannelHandlerContext context) {
-        close("the connection was closed");
+        close(
+                hasReceived
+                        ? "the connection was closed"
+                        : "it hung up before any answer, perhaps for want of certificates");
     }
 
     @Override
-    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        // A peer that goes away is ordinary. One that talks nonsense, or fails the TLS handshake, is worth a line.
-        // Netty's message for a peer without TLS quotes what it sent, which may be rows.
-        String reason = cause.getCause() instanceof NotSslRecordException
-                ? "it does not use TLS, so it needs the cluster's certificates"
-                : String.valueOf(cause.getMessage());
-        if (!(cause instanceof IOException) && !closed && isWarningDue()) {
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+        Throwable cause = thrown instanceof DecoderException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        String reason = explain(cause);
+        // A peer that goes away, even during a handshake, is ordinary. One that talks nonsense or is refused is worth a
+        // line.
+        boolean isOrdinary = cause instanceof IOException
+                && !(cause instanceof NotSslRecordException || cause instanceof SSLHandshakeException);
+        if (!isOrdinary && !closed && isWarningDue()) {
             LOG.log(
                     Level.WARNING,
                     "Closing the connection with " + context.channel().remoteAddress() + ": " + reason);
         }
         close(reason);
+    }
+
+    private static String explain(Throwable cause) {
+        return switch (cause) {
+            // Netty's message quotes what the peer sent, which may be rows.
+            case NotSslRecordException _ -> "it does not use TLS, so it needs the cluster's certificates";
+            case SSLHandshakeException _ ->
+                "the two ends do not have the same cluster's certificates, or one's are damaged or expired: "
+                        + String.valueOf(cause.getMessage()).replaceFirst("(?s)^\\((\\w+)\\).*", "$1");
+            default -> String.valueOf(cause.getMessage());
+        };
     }
 
     /** A peer that is set up wrongly tries again many times a second. */

@@ -24,6 +24,11 @@ public record Credentials(Path directory) {
     public static final String CERTIFICATE_FILE = "node.crt";
     public static final String KEY_FILE = "node.key";
 
+    /** Fails unless the folder has all that a node needs. */
+    public void requireReadable() {
+        var _ = forNodeServer();
+    }
+
     /** For listening to SQL clients and browsers, which prove who they are with a password. */
     public SslContext forPublicServer() {
         return build(() -> server().build());

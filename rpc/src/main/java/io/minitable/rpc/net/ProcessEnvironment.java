@@ -1,6 +1,7 @@
 package io.minitable.rpc.net;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.minitable.core.Micros;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
@@ -14,11 +15,13 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -69,6 +72,17 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
                 new Switchboard(ioThread, ioLoop, credentials(settings).orElse(null), meters);
         List<ExecutorService> threads = new CopyOnWriteArrayList<>(List.of(ioThread));
         return new ProcessEnvironment(new Shared(self, settings, meters, onHalt, ioLoop, switchboard, threads), ioLoop);
+    }
+
+    /** The environment of a program that calls nodes and is not one. */
+    public static ProcessEnvironment startClient(Optional<Path> certificates) {
+        return start(
+                NodeRef.getDefaultInstance(),
+                new Settings(Map.of(
+                        CERTIFICATES_SETTING, certificates.map(Path::toString).orElse(""))),
+                new CompositeMeterRegistry(),
+                (reason, cause) ->
+                        System.getLogger(ProcessEnvironment.class.getName()).log(Level.ERROR, reason, cause));
     }
 
     public static Optional<Credentials> credentials(Settings settings) {

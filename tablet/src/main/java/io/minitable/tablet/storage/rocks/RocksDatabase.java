@@ -45,7 +45,7 @@ final class RocksDatabase implements AutoCloseable {
     private boolean closed;
 
     RocksDatabase(Path directory, StoreOptions options) {
-        RocksDB.loadLibrary();
+        RocksLibrary.load();
         tuning = new RocksTuning(options);
 
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Space.values())

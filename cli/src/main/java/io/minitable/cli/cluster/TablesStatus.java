@@ -1,0 +1,86 @@
+package io.minitable.cli.cluster;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import io.minitable.control.SampleProgress;
+import io.minitable.core.Micros;
+import io.minitable.protocol.TableSampleStatus;
+import io.minitable.protocol.TabletListing;
+import io.minitable.rpc.cluster.Catalog;
+import java.util.Comparator;
+import java.util.TreeMap;
+
+/** The part of {@code minitable cluster status} that is about tables: a line for each, then what needs attention. */
+final class TablesStatus {
+    private static final long LATE_MICROS = 2 * Micros.PER_SECOND;
+    private static final int MAX_TABLETS_SHOWN = 20;
+
+    private final ControllersView view;
+    private final TextTable tables = new TextTable("TABLE", "TABLETS", "SAMPLES", "AGE");
+    private final TextTable troubles = new TextTable("TABLE", "PART", "TROUBLE");
+
+    private TablesStatus(ControllersView view) {
+        this.view = view;
+    }
+
+    static String of(ControllersView view) {
+        return view.catalog().tables().isEmpty() ? "There are no tables." : new TablesStatus(view).describe();
+    }
+
+    private String describe() {
+        view.catalog().tables().stream()
+                .sorted(Comparator.comparing(Catalog.Table::name))
+                .forEach(this::add);
+        view.tablets().stream()
+                .filter(tablet -> !tablet.getState().equals("ready"))
+                .sorted(Comparator.comparing(tablet -> !tablet.getState().equals("unavailable")))
+                .limit(MAX_TABLETS_SHOWN)
+                .forEach(tablet -> troubles.add(
+                        tablet.getTableName(),
+                        "tablet " + tablet.getRoute().getTabletId(),
+                        tablet.getState() + ": " + tablet.getDetail()));
+        return troubles.isEmpty() ? tables.toString() : tables + "\n\n" + troubles;
+    }
+
+    private void add(Catalog.Table table) {
+        TableSampleStatus status = view.samples().getTablesList().stream()
+                .filter(each -> each.getWatermark().getTableId() == table.id())
+                .findFirst()
+                .orElse(TableSampleStatus.getDefaultInstance());
+        boolean hasWatermark = status.getWatermark().hasReady();
+        long ageMicros =
+                view.samples().getClock().getNowMicros() - status.getWatermark().getWatermark();
+        tables.add(
+                table.name(),
+                countTablets(table),
+                table.sampleRates().isEmpty() ? null : listSamples(table, status),
+                hasWatermark ? "%,d ms".formatted(ageMicros / 1_000) : null);
+        if (hasWatermark && ageMicros > LATE_MICROS) {
+            troubles.add(table.name(), "watermark", status.getHoldback().getExplanation());
+        }
+    }
+
+    private String countTablets(Catalog.Table table) {
+        return view.tablets().stream()
+                .filter(tablet -> tablet.getRoute().getTableId() == table.id())
+                .collect(groupingBy(TabletListing::getState, TreeMap::new, counting()))
+                .entrySet()
+                .stream()
+                .map(state -> state.getValue() + " " + state.getKey())
+                .collect(joining(", "));
+    }
+
+    private static String listSamples(Catalog.Table table, TableSampleStatus status) {
+        return table.sampleRates().stream()
+                .map(rate -> {
+                    SampleProgress progress = SampleProgress.of(table, rate, status);
+                    return rate
+                            + (progress.ready()
+                                    ? " ready"
+                                    : " backfilling (%.0f%%)".formatted(100 * progress.fraction()));
+                })
+                .collect(joining(", "));
+    }
+}

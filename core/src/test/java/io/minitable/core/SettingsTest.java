@@ -1,0 +1,34 @@
+package io.minitable.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SettingsTest {
+    @Test
+    void valuesHaveUnitsAndWhatNobodyReadsIsKnown() {
+        Settings settings = new Settings(Map.of("size", "64MB", "time", "2min", "count", "7", "typo", "on"));
+
+        assertThat(settings.bytes("size", 0)).isEqualTo(64L << 20);
+        assertThat(settings.duration("time", Duration.ZERO)).isEqualTo(Duration.ofMinutes(2));
+        assertThat(settings.count("count", 0)).isEqualTo(7);
+        assertThat(settings.flag("absent", true)).isTrue();
+        assertThat(settings.unread()).containsExactly("typo");
+    }
+
+    @Test
+    void aValueOfTheWrongKindIsRefusedByName() {
+        for (String text : List.of("-1", "1.5", "", "7 apples", "99999999999999999999")) {
+            Settings settings = new Settings(Map.of("name", text));
+
+            assertThatThrownBy(() -> settings.count("name", 0)).hasMessageContaining("name must be a whole number");
+            assertThatThrownBy(() -> settings.bytes("name", 0)).hasMessageContaining("name must be a size");
+            assertThatThrownBy(() -> settings.duration("name", Duration.ZERO))
+                    .hasMessageContaining("name must be a time");
+        }
+    }
+}

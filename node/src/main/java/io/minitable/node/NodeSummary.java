@@ -1,0 +1,28 @@
+package io.minitable.node;
+
+import io.minitable.protocol.NodeListing;
+import java.util.List;
+import java.util.Locale;
+
+/** A node as the controllers see it, for the console and {@code cluster status}. */
+public record NodeSummary(
+        String name,
+        List<String> roles,
+        String address,
+        String state,
+        int replicas,
+        int leaders,
+        boolean leadsControllers) {
+    public static NodeSummary of(NodeListing listing) {
+        return new NodeSummary(
+                listing.getNode().getNode().getName(),
+                listing.getNode().getRolesList().stream()
+                        .map(role -> role.name().toLowerCase(Locale.ROOT))
+                        .toList(),
+                listing.getNode().getNode().getAddress(),
+                listing.getState(),
+                listing.getReplicas(),
+                listing.getLeaders(),
+                listing.getLeadsControllers());
+    }
+}
