@@ -1,15 +1,13 @@
 package io.minitable.lab.panel;
 
-import static java.util.stream.Collectors.joining;
-
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
-import io.minitable.engine.RowBatches;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.StoredRow;
@@ -23,7 +21,6 @@ import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -89,8 +86,8 @@ final class LoneShard implements AutoCloseable {
         return store.rowCount();
     }
 
-    /** The answer's rows, with tabs between their values. */
-    List<String> ask(PartialQuery query, long watermark, boolean reuse) {
+    /** The answer to a query whose result fits in one page. */
+    RowBatch ask(PartialQuery query, long watermark, boolean reuse) {
         var request = SampleQueryRequest.newBuilder()
                 .setQueryId(++queries)
                 .setRate(Rate.WHOLE.toString())
@@ -102,9 +99,7 @@ final class LoneShard implements AutoCloseable {
                 .build();
         QueryPage page = world.await(process.rpc()
                 .call(process.self().getAddress(), QueryMethods.SAMPLE_QUERY, request, Duration.ofMinutes(1)));
-        return RowBatches.rows(page.getRows()).stream()
-                .map(row -> Arrays.stream(row).map(String::valueOf).collect(joining("\t")))
-                .toList();
+        return page.getRows();
     }
 
     @Override

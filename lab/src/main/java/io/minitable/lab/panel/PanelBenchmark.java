@@ -6,12 +6,17 @@ import com.google.common.math.Quantiles;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.engine.Folders;
+import io.minitable.protocol.PartialQuery;
+import io.minitable.protocol.RowBatch;
+import io.minitable.sql.plan.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -56,6 +61,7 @@ public final class PanelBenchmark implements Callable<Integer> {
         Path folder = Files.createTempDirectory("minitable-panels");
         var pages = new ChurningPages(rows, seed);
         try (var shard = new LoneShard(folder.resolve("shard"), threads);
+                var gateway = new LoneGateway(folder.resolve("gateway"));
                 var peer = clickHouseModules == null
                         ? null
                         : new ClickHouse(clickHouseModules, folder.resolve("peer"), threads)) {
@@ -66,7 +72,7 @@ public final class PanelBenchmark implements Callable<Integer> {
                 }
                 long now = ChurningPages.START + minute * MINUTE_MICROS;
                 churn(pages, shard, peer, now);
-                Panel.ALL.forEach(panel -> ask(panel, shard, peer, now));
+                Panel.ALL.forEach(panel -> ask(panel, gateway, shard, peer, now));
             }
             report(sizeBytes(folder.resolve("shard")) / shard.rowCount());
         } finally {
@@ -108,22 +114,27 @@ public final class PanelBenchmark implements Callable<Integer> {
         }
     }
 
-    private void ask(Panel panel, LoneShard shard, @Nullable ClickHouse peer, long now) {
-        LongSupplier own = PanelBenchmark::ownCpuMicros;
-        var scanned = measure(panel.name() + "reuse off", own, () -> shard.ask(panel.queryAt(now), now, false));
-        check(panel, scanned, measure(panel.name() + "new", own, () -> shard.ask(panel.disguisedAt(now), now, true)));
-        check(panel, scanned, measure(panel.name() + "repeated", own, () -> shard.ask(panel.queryAt(now), now, true)));
+    private void ask(Panel panel, LoneGateway gateway, LoneShard shard, @Nullable ClickHouse peer, long now) {
+        Plan plan = gateway.plan(panel.sqlAt(now));
+        BiFunction<String, Function<PartialQuery, RowBatch>, List<String>> answer = (way, asking) -> gateway.finish(
+                plan, measure(panel.name() + way, PanelBenchmark::ownCpuMicros, () -> LoneGateway.fetch(plan, asking)));
+        List<String> scanned = answer.apply("reuse off", query -> shard.ask(query, now, false));
+        check(panel, scanned, answer.apply("new", query -> shard.ask(disguised(query, now), now, true)));
+        check(panel, scanned, answer.apply("repeated", query -> shard.ask(query, now, true)));
         if (peer != null) {
             // Leaves out what its background merges took since the last statement.
             peer.ask("SELECT 1");
             check(
                     panel,
                     scanned,
-                    measure(
-                            panel.name() + "ClickHouse",
-                            peer::cpuMicros,
-                            () -> peer.ask(panel.peerSqlAt(now, ClickHouse.SAMPLE))));
+                    measure(panel.name() + "ClickHouse", peer::cpuMicros, () -> peer.ask(panel.peerSqlAt(now))));
         }
+    }
+
+    /** The same query in a shape that a shard has not seen. */
+    private static PartialQuery disguised(PartialQuery query, long now) {
+        String filter = query.getFilter().isEmpty() ? "true" : query.getFilter();
+        return query.toBuilder().setFilter(filter + " AND " + now + " > 0").build();
     }
 
     private static void check(Panel panel, List<String> scanned, List<String> other) {
@@ -133,9 +144,9 @@ public final class PanelBenchmark implements Callable<Integer> {
         }
     }
 
-    private List<String> measure(String name, LongSupplier cpuMicros, Supplier<List<String>> work) {
+    private <T> T measure(String name, LongSupplier cpuMicros, Supplier<T> work) {
         long before = cpuMicros.getAsLong();
-        List<String> answer = work.get();
+        T answer = work.get();
         cpuMillis.put(name, (cpuMicros.getAsLong() - before) / 1000.0);
         return answer;
     }

@@ -45,7 +45,9 @@ final class GroupTotals {
     }
 
     void addAll(GroupTotals other, boolean takeAway) {
-        other.groups.forEach((group, totals) -> add(group, totals, takeAway));
+        for (Map.Entry<List<@Nullable Object>, Number[]> group : other.groups.entrySet()) {
+            add(group.getKey(), group.getValue(), takeAway);
+        }
     }
 
     private static Number plus(Number sum, Number term, boolean takeAway) {

@@ -84,7 +84,10 @@ final class HeapAnswer {
             }
         }
         double finalBar = bar;
-        needed.removeIf(group -> total.of(group.getValue()) instanceof Number value && value.doubleValue() < finalBar);
+        needed.removeIf(group -> {
+            Number value = total.of(group.getValue());
+            return value != null && value.doubleValue() < finalBar;
+        });
         return needed;
     }
 
@@ -94,9 +97,11 @@ final class HeapAnswer {
 
     /** More than the rows take once they are encoded, but for text that is mostly beyond Latin. */
     long bytes() {
-        return chosen.stream()
-                .mapToLong(group -> GroupTotals.bytesOf(group.getKey(), group.getValue()))
-                .sum();
+        long bytes = 0;
+        for (Map.Entry<List<@Nullable Object>, Number[]> group : chosen) {
+            bytes += GroupTotals.bytesOf(group.getKey(), group.getValue());
+        }
+        return bytes;
     }
 
     RowBatch rows() {

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** Runs the rounds of a {@link Narrowing}, and then the query that it leaves. */
 public final class Rounds {
+    /** The default of {@code gateway.two_round_rows}. */
+    public static final int DEFAULT_FEW_ROWS = 20_000;
+
     private Rounds() {}
 
     public static Feed fetch(Read.Partial read, long fewRows, Function<Read.Partial, Feed> shards) {

@@ -133,7 +133,7 @@ public final class SampleFetcher {
                             .map(PartialAggregate::getArgument)
                             .toList());
             List<NodeRef> replicas = new ArrayList<>(part.shard().getReplicasList());
-            replicas.sort(Comparator.comparing(NodeRef::getId));
+            replicas.sort(Comparator.comparingLong(NodeRef::getId));
             Collections.rotate(
                     replicas,
                     query.getAggregated()

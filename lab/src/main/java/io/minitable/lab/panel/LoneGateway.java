@@ -1,0 +1,99 @@
+package io.minitable.lab.panel;
+
+import static java.util.stream.Collectors.joining;
+
+import io.minitable.core.Micros;
+import io.minitable.core.Rate;
+import io.minitable.engine.Engine;
+import io.minitable.engine.EngineSession;
+import io.minitable.protocol.PartialQuery;
+import io.minitable.protocol.RowBatch;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.bind.Routine;
+import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.fetch.Feed;
+import io.minitable.sql.fetch.Rounds;
+import io.minitable.sql.parse.Parser;
+import io.minitable.sql.plan.Origin;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.syntax.Name;
+import io.minitable.sql.tree.Table;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A gateway's steps for a panel on a {@link LoneShard}, apart, so that the shard gets what it would in a cluster. */
+final class LoneGateway implements Namespace, AutoCloseable {
+    private static final long MEMORY_BYTES = 256 << 20;
+
+    private final Engine engine;
+
+    LoneGateway(Path folder) {
+        engine = Engine.open(folder, MEMORY_BYTES, 1);
+    }
+
+    Plan plan(String sql) {
+        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), this, Parameters.NONE);
+        return Plan.of(
+                PushFiltersDown.apply(query.relation()),
+                query.variables(),
+                _ -> new Origin.Sample(Rate.WHOLE),
+                (_, _) -> true);
+    }
+
+    /** Asks the shard, in as many rounds as the plan takes. */
+    static RowBatch fetch(Plan plan, Function<PartialQuery, RowBatch> shard) {
+        try (Feed feed = Rounds.fetch(
+                (Read.Partial) plan.reads().getFirst(),
+                Rounds.DEFAULT_FEW_ROWS,
+                round -> Feed.of(new Feed.Chunk.Encoded(shard.apply(round.query()))))) {
+            return ((Feed.Chunk.Encoded) Objects.requireNonNull(feed.next())).batch();
+        }
+    }
+
+    /** The answer's rows, with tabs between their values. */
+    List<String> finish(Plan plan, RowBatch fetched) {
+        try (EngineSession session = engine.session()) {
+            session.load(plan.reads().getFirst().name(), fetched);
+            return session.queryAll(DuckDbSql.query(plan.finalQuery())).stream()
+                    .map(row -> Arrays.stream(row).map(String::valueOf).collect(joining("\t")))
+                    .toList();
+        }
+    }
+
+    @Override
+    public Optional<Table> table(Name name) {
+        return Optional.of(new Table.Stored(name.name(), 1, ChurningPages.SCHEMA));
+    }
+
+    @Override
+    public List<Routine> routines(Name name) {
+        return List.of();
+    }
+
+    @Override
+    public ZoneId timeZone() {
+        return ZoneOffset.UTC;
+    }
+
+    @Override
+    public Instant now() {
+        return Micros.toInstant(ChurningPages.START);
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+}
