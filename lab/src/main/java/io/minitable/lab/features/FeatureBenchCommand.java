@@ -68,7 +68,8 @@ public final class FeatureBenchCommand implements Callable<Integer> {
         }
         LocalCluster cluster = LocalCluster.define(dir.resolve("minitable"), new Layout(basePort, 3, 2, Map.of()));
         List<String> parallel = List.of("max_parallel_workers_per_gather = 8");
-        var postgres = new ReplicatedPostgres(postgresPrograms, dir.resolve("servers"), basePort + 100, rows, parallel);
+        Path servers = dir.resolve("servers");
+        var postgres = new ReplicatedPostgres(postgresPrograms, servers, servers, basePort + 100, rows, parallel);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster, postgres)));
         cluster.start();
         postgres.start();

@@ -29,14 +29,20 @@ public record PostgresServer(Path programs, Path dir, int port) {
     }
 
     public void initialize(String locale) throws IOException {
-        run("initdb", "-D", dir.toString(), "-U", "postgres", "--auth=trust", "--locale=" + locale, "--encoding=UTF8");
+        initialize(locale, dir.resolveSibling(dir.getFileName() + "-wal"));
     }
 
-    public void copyAsStandby(PostgresServer primary) throws IOException {
+    /** Makes the server's files, with its write-ahead log in a folder of its own. */
+    public void initialize(String locale, Path walDir) throws IOException {
+        run("initdb", "-D", dir.toString(), "--waldir=" + walDir.toAbsolutePath(), "-U", "postgres", "--auth=trust", "--locale=" + locale, "--encoding=UTF8");
+    }
+
+    public void copyAsStandby(PostgresServer primary, Path walDir) throws IOException {
         run(
                 "pg_basebackup",
                 "-D",
                 dir.toString(),
+                "--waldir=" + walDir.toAbsolutePath(),
                 "-d",
                 primary.address() + " application_name=" + dir.getFileName(),
                 "-R",

@@ -10,13 +10,15 @@ import java.util.stream.Stream;
 /** A primary that waits for either of two standbys, so that a write is as durable as in Minitable. It takes three ports. */
 public final class ReplicatedPostgres implements AutoCloseable {
     private final Path dir;
+    private final Path walDir;
     private final PostgresServer primary;
     private final List<PostgresServer> standbys;
     private final List<String> tuning;
 
     /** It is tuned for a table of so many rows, and the settings come after that tuning. */
-    public ReplicatedPostgres(Path programs, Path dir, int basePort, long rows, List<String> settings) {
+    public ReplicatedPostgres(Path programs, Path dir, Path walDir, int basePort, long rows, List<String> settings) {
         this.dir = dir;
+        this.walDir = walDir;
         primary = new PostgresServer(programs, dir.resolve("primary"), basePort);
         standbys = List.of(
                 new PostgresServer(programs, dir.resolve("standby1"), basePort + 1),
@@ -38,15 +40,20 @@ public final class ReplicatedPostgres implements AutoCloseable {
 
     public void start() throws IOException {
         PostgresServer.prepare(dir);
-        primary.initialize("C");
+        PostgresServer.prepare(walDir);
+        primary.initialize("C", walDirOf(primary));
         primary.start(Stream.concat(
                         tuning.stream(),
                         Stream.of("synchronous_standby_names = 'ANY 1 (standby1, standby2)'", "wal_keep_size = 512MB"))
                 .toList());
         for (PostgresServer standby : standbys) {
-            standby.copyAsStandby(primary);
+            standby.copyAsStandby(primary, walDirOf(standby));
             standby.start(List.of());
         }
+    }
+
+    private Path walDirOf(PostgresServer server) {
+        return walDir.resolve(server.dir().getFileName() + "-wal");
     }
 
     public PostgresServer primary() {

@@ -22,8 +22,8 @@ final class PostgresContender implements Contender {
     private final PostgresServer primary;
     private final PostgresServer subscriber;
 
-    PostgresContender(Path programs, Path dir, int basePort, long rows, List<String> settings) {
-        replicated = new ReplicatedPostgres(programs, dir, basePort, rows, settings);
+    PostgresContender(Path programs, Path dir, Path walDir, int basePort, long rows, List<String> settings) {
+        replicated = new ReplicatedPostgres(programs, dir, walDir, basePort, rows, settings);
         primary = replicated.primary();
         subscriber = new PostgresServer(programs, dir.resolve("subscriber"), basePort + 3);
     }

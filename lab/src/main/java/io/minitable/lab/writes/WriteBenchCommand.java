@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
@@ -38,6 +39,12 @@ public final class WriteBenchCommand implements Callable<Integer> {
             paramLabel = "DIR",
             description = "The bin folder of PostgreSQL 18. Without it, only Minitable runs.")
     private @Nullable Path postgres;
+
+    @Option(
+            names = "--postgres-tables",
+            paramLabel = "DIR",
+            description = "Where PostgreSQL keeps all but its logs, such as /dev/shm. That halves the disk that it needs.")
+    private @Nullable Path postgresTables;
 
     @Option(names = "--only-postgres", description = "Leave Minitable out.")
     private boolean onlyPostgres;
@@ -90,21 +97,21 @@ public final class WriteBenchCommand implements Callable<Integer> {
             throw SqlState.CONFIGURATION_ERROR.error("--sample-cycles must be 0, or at least 2");
         }
         System.out.println("seed " + seed);
-        Path scratch = dir.toAbsolutePath()
-                .resolve("bench-writes-" + ProcessHandle.current().pid());
+        Path scratch = scratchIn(dir);
+        Path tables = scratchIn(Objects.requireNonNullElse(postgresTables, dir));
         WriteTrial.Result ours = onlyPostgres
                 ? null
                 : run(
                         "Minitable",
                         new MinitableContender(scratch.resolve("minitable"), basePort, settings),
-                        scratch,
+                        List.of(scratch),
                         sampleCycles);
         WriteTrial.Result theirs = postgres == null
                 ? null
                 : run(
                         "PostgreSQL",
-                        new PostgresContender(postgres.toAbsolutePath(), scratch, basePort, rows, postgresSettings),
-                        scratch,
+                        new PostgresContender(postgres.toAbsolutePath(), tables, scratch, basePort, rows, postgresSettings),
+                        List.of(scratch, tables),
                         0);
         if (ours != null && theirs != null) {
             System.out.printf("%n%-40s %10s %10s %7s%n", "", "Minitable", "PostgreSQL", "ratio");
@@ -133,6 +140,10 @@ public final class WriteBenchCommand implements Callable<Integer> {
         return 0;
     }
 
+    private static Path scratchIn(Path parent) {
+        return parent.toAbsolutePath().resolve("bench-writes-" + ProcessHandle.current().pid());
+    }
+
     private static void compare(
             String figure,
             WriteTrial.Result ours,
@@ -143,21 +154,30 @@ public final class WriteBenchCommand implements Callable<Integer> {
         System.out.printf("%-40s %,10.0f %,10.0f %7.2f%n", figure, minitable, peer, minitable / peer);
     }
 
-    /** An interrupted benchmark must not leave its servers running. */
-    private static void stopAtExit(Contender contender) {
+    /** An interrupted benchmark must leave neither its servers nor their files, which may be in memory. */
+    private static void cleanUpAtExit(Contender contender, List<Path> folders) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             try {
                 contender.close();
+                delete(folders);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }));
     }
 
-    private WriteTrial.Result run(String name, Contender contender, Path scratch, int cycles)
+    private static synchronized void delete(List<Path> folders) throws IOException {
+        for (Path folder : folders) {
+            if (Files.exists(folder)) {
+                MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+    }
+
+    private WriteTrial.Result run(String name, Contender contender, List<Path> folders, int cycles)
             throws IOException, SQLException, InterruptedException {
         System.out.println(name);
-        stopAtExit(contender);
+        cleanUpAtExit(contender, folders);
         try (contender;
                 WriteTrial trial = new WriteTrial(contender, this)) {
             WriteTrial.Result result = trial.run(cycles);
@@ -166,9 +186,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
                     result.batched().perCpuSecond(), result.single().perCpuSecond(), result.medianBackfillSeconds());
             return result;
         } finally {
-            if (Files.exists(scratch)) {
-                MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            delete(folders);
         }
     }
 }
