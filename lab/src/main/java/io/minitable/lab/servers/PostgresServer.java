@@ -34,7 +34,16 @@ public record PostgresServer(Path programs, Path dir, int port) {
 
     /** Makes the server's files, with its write-ahead log in a folder of its own. */
     public void initialize(String locale, Path walDir) throws IOException {
-        run("initdb", "-D", dir.toString(), "--waldir=" + walDir.toAbsolutePath(), "-U", "postgres", "--auth=trust", "--locale=" + locale, "--encoding=UTF8");
+        run(
+                "initdb",
+                "-D",
+                dir.toString(),
+                "--waldir=" + walDir.toAbsolutePath(),
+                "-U",
+                "postgres",
+                "--auth=trust",
+                "--locale=" + locale,
+                "--encoding=UTF8");
     }
 
     public void copyAsStandby(PostgresServer primary, Path walDir) throws IOException {

@@ -43,7 +43,8 @@ public final class WriteBenchCommand implements Callable<Integer> {
     @Option(
             names = "--postgres-tables",
             paramLabel = "DIR",
-            description = "Where PostgreSQL keeps all but its logs, such as /dev/shm. That halves the disk that it needs.")
+            description =
+                    "Where PostgreSQL keeps all but its logs, such as /dev/shm. That halves the disk that it needs.")
     private @Nullable Path postgresTables;
 
     @Option(names = "--only-postgres", description = "Leave Minitable out.")
@@ -110,7 +111,8 @@ public final class WriteBenchCommand implements Callable<Integer> {
                 ? null
                 : run(
                         "PostgreSQL",
-                        new PostgresContender(postgres.toAbsolutePath(), tables, scratch, basePort, rows, postgresSettings),
+                        new PostgresContender(
+                                postgres.toAbsolutePath(), tables, scratch, basePort, rows, postgresSettings),
                         List.of(scratch, tables),
                         0);
         if (ours != null && theirs != null) {
@@ -141,7 +143,8 @@ public final class WriteBenchCommand implements Callable<Integer> {
     }
 
     private static Path scratchIn(Path parent) {
-        return parent.toAbsolutePath().resolve("bench-writes-" + ProcessHandle.current().pid());
+        return parent.toAbsolutePath()
+                .resolve("bench-writes-" + ProcessHandle.current().pid());
     }
 
     private static void compare(

@@ -18,10 +18,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes the records of all groups on the loop, and writes and syncs them together on a worker. */
 public final class SharedLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
     private static final Duration STALL = Duration.ofMillis(700);
+
+    private static final Duration NOTABLY_SLOW = Duration.ofMillis(250);
 
     private final Environment environment;
     private final LogLimits limits;
@@ -215,6 +220,12 @@ public final class SharedLog {
                 .thenRun(() -> {
                     long nanos = environment.loop().nanoTime() - writingSinceNanos;
                     syncTimer.record(nanos, TimeUnit.NANOSECONDS);
+                    if (nanos > NOTABLY_SLOW.toNanos()) {
+                        LOGGER.warn(
+                                "Writing and syncing {} bytes of the log took {} ms",
+                                bytes,
+                                TimeUnit.NANOSECONDS.toMillis(nanos));
+                    }
                     syncedPosition = endPosition;
                     unsyncedBytes -= bytes;
                     writing = !unwritten.isEmpty();

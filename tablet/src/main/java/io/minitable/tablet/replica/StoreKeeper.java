@@ -26,6 +26,7 @@ public final class StoreKeeper {
     private static final Duration LONGEST_RUN = Duration.ofSeconds(1);
 
     private static final Duration FLUSH_INTERVAL = Duration.ofMinutes(1);
+    private static final int NOTABLE_BACKLOG_POLLS = 5;
     private static final Duration FLUSH_RETRY = Duration.ofMillis(500);
 
     /** Long enough for the views that still hold deleted rows to be closed. */
@@ -40,6 +41,7 @@ public final class StoreKeeper {
     private boolean writable = true;
     private boolean flushedLately;
     private boolean closed;
+    private int backloggedPolls;
 
     public StoreKeeper(Environment environment, Store store, TabletSettings settings) {
         this.environment = environment;
@@ -83,7 +85,7 @@ public final class StoreKeeper {
         if (store.isCorrupt()) {
             onCorruption.run();
         }
-        health = store.health();
+        noteHealth(store.health());
         boolean stopped = !store.acceptsWrites() && !store.isCorrupt();
         if (stopped && !isDiskFull()) {
             throw environment.halt(
@@ -91,6 +93,21 @@ public final class StoreKeeper {
                     new IllegalStateException("the store takes no writes"));
         }
         writable = !stopped && hasRoomToFlush() && health.backlog() != StoreHealth.Backlog.FULL;
+    }
+
+    private void noteHealth(StoreHealth now) {
+        if (now.backlog() != StoreHealth.Backlog.NONE) {
+            backloggedPolls++;
+        } else {
+            if (backloggedPolls >= NOTABLE_BACKLOG_POLLS) {
+                LOG.warn(
+                        "New writes were held for about {} ms, as the store had {}",
+                        POLL.multipliedBy(backloggedPolls).toMillis(),
+                        health.work());
+            }
+            backloggedPolls = 0;
+        }
+        health = now;
     }
 
     public Store store() {

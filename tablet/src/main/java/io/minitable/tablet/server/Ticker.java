@@ -17,12 +17,17 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves the time of every tablet that is led here, so that idle ones do not hold the watermark. Ticks fall on multiples
  * of the interval on the cluster's clock, so all nodes tick together and their messages and fsyncs merge.
  */
 public final class Ticker {
+    private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
+    private static final Duration NOTABLY_LATE = Duration.ofMillis(250);
+
     /** How long the listeners wait for a tablet that is slow to commit its tick. */
     private static final Duration GRACE = Duration.ofMillis(15);
 
@@ -57,10 +62,19 @@ public final class Ticker {
                 TimeUnit.MICROSECONDS.toNanos(untilTick < intervalMicros / 4 ? untilTick + intervalMicros : untilTick);
         long dueNanos = loop.nanoTime() + delayNanos;
         loop.schedule(Duration.ofNanos(delayNanos), () -> {
-            worstDelayNanos = Math.max(worstDelayNanos, loop.nanoTime() - dueNanos);
+            noteDelay(loop.nanoTime() - dueNanos);
             tick();
             start();
         });
+    }
+
+    private void noteDelay(long nanos) {
+        worstDelayNanos = Math.max(worstDelayNanos, nanos);
+        if (nanos > NOTABLY_LATE.toNanos()) {
+            LOG.warn(
+                    "The loop was held up for {} ms: by a long task, a collection of garbage, or a pause of the machine",
+                    TimeUnit.NANOSECONDS.toMillis(nanos));
+        }
     }
 
     private void tick() {

@@ -113,7 +113,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public StoreHealth health() {
-        return new StoreHealth(backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE, freeBytes);
+        return new StoreHealth(backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE, "nothing", freeBytes);
     }
 
     @Override

@@ -3,9 +3,10 @@ package io.minitable.tablet.storage;
 /**
  * Whether the store can take more.
  *
+ * @param work what the store has yet to do, for the log
  * @param freeBytes what is left on the store's disk
  */
-public record StoreHealth(Backlog backlog, long freeBytes) {
+public record StoreHealth(Backlog backlog, String work, long freeBytes) {
     /** How far flushes and compactions are behind. */
     public enum Backlog {
         NONE,

@@ -1,6 +1,5 @@
 package io.minitable.tablet.storage.rocks;
 
-import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.tablet.storage.Batch;
@@ -174,11 +173,18 @@ public final class RocksStore implements Store {
     @Override
     public StoreHealth health() {
         RocksDatabase open = database;
-        StoreHealth.Backlog backlog = StoreHealth.Backlog.NONE;
-        for (ColumnFamilyHandle family : open.families()) {
-            backlog = Comparators.max(backlog, open.call(rocks -> RocksTuning.backlog(rocks, family)));
-        }
-        return new StoreHealth(backlog, directory.toFile().getUsableSpace());
+        return open.call(rocks -> {
+            long buffers = 0;
+            int files = 0;
+            for (ColumnFamilyHandle family : open.families()) {
+                buffers = Math.max(buffers, rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
+                files = Math.max(files, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
+            }
+            return new StoreHealth(
+                    RocksTuning.backlog(buffers, files),
+                    buffers + " write buffers to flush and " + files + " files in level 0",
+                    directory.toFile().getUsableSpace());
+        });
     }
 
     @Override

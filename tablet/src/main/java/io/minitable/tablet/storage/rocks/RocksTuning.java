@@ -11,14 +11,11 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /** RocksDB's options, and the owner of the native objects that hold them. */
 final class RocksTuning implements AutoCloseable {
@@ -36,9 +33,7 @@ final class RocksTuning implements AutoCloseable {
     }
 
     /** Both levels of backlog come before the limits at which RocksDB would stall the thread that writes. */
-    static StoreHealth.Backlog backlog(RocksDB rocks, ColumnFamilyHandle family) throws RocksDBException {
-        long buffers = rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table");
-        int files = Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0"));
+    static StoreHealth.Backlog backlog(long buffers, int files) {
         if (buffers > BACKLOGGED_WRITE_BUFFERS || files >= 2 * BACKLOGGED_LEVEL0_FILES) {
             return StoreHealth.Backlog.FULL;
         }
