@@ -3,6 +3,7 @@ package io.minitable.client;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
@@ -175,7 +176,15 @@ public final class Table {
 
     /** The address of a node that has just answered as the leader of the key's tablet. */
     public CompletableFuture<String> leaderAddress(Key key) {
-        return scanPage(KeyRange.only(key), 1).thenCompose(_ -> session.targetAddress(key));
+        return scanPage(KeyRange.only(key), 1)
+                .thenCompose(_ -> knownLeader(KeyRange.only(key)))
+                .thenApply(
+                        known -> known.orElseThrow(() -> SqlState.UNAVAILABLE.error("the tablet is not where it was")));
+    }
+
+    /** The leader's address, if the client believes that one tablet holds all the keys. It asks nobody, and may be wrong. */
+    public CompletableFuture<Optional<String>> knownLeader(KeyRange keys) {
+        return session.knownLeader(keys);
     }
 
     /** The tablets that hold the range, in key order, as the controllers know them now. */

@@ -1,9 +1,7 @@
 package io.minitable.client;
 
 import com.google.protobuf.MessageLite;
-import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.SqlState;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
@@ -86,12 +84,11 @@ final class TableSession {
         return result;
     }
 
-    CompletableFuture<String> targetAddress(Key key) {
+    CompletableFuture<Optional<String>> knownLeader(KeyRange keys) {
         return CompletableFuture.supplyAsync(
-                () -> Optional.ofNullable(routes.find(key))
-                        .orElseThrow(() -> SqlState.UNAVAILABLE.error("the tablet is not where it was"))
-                        .target()
-                        .getAddress(),
+                () -> Optional.ofNullable(routes.find(keys.start()))
+                        .filter(_ -> routes.isWithinOneTablet(keys))
+                        .map(route -> route.target().getAddress()),
                 environment.loop());
     }
 

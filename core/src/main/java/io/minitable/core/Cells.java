@@ -49,7 +49,10 @@ public final class Cells {
             case UUID -> new UUID(readLong(bytes, offset, 8), readLong(bytes, offset + 8, 8));
             case REAL -> Float.intBitsToFloat((int) readLong(bytes, offset, length));
             case DOUBLE -> Double.longBitsToDouble(readLong(bytes, offset, length));
-            case NUMERIC -> new BigDecimal(new BigInteger(bytes, offset, length), type.scale());
+            case NUMERIC ->
+                length <= Long.BYTES
+                        ? BigDecimal.valueOf(readLong(bytes, offset, length), type.scale())
+                        : new BigDecimal(new BigInteger(bytes, offset, length), type.scale());
             case SMALLINT -> (short) readLong(bytes, offset, length);
             case INTEGER -> (int) readLong(bytes, offset, length);
             case BIGINT -> readLong(bytes, offset, length);

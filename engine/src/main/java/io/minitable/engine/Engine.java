@@ -19,6 +19,7 @@ import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBTableFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One DuckDB instance, whose default database is in memory. It is safe for many threads. */
@@ -141,6 +142,18 @@ public final class Engine implements AutoCloseable {
                     .withVarArgs(real)
                     .withReturnType(real)
                     .withVarArgsFunction(arguments -> finiteOrNull(function, arguments))
+                    .register(root);
+        } catch (SQLException e) {
+            throw EngineErrors.translate(e);
+        }
+    }
+
+    /** Lets all sessions select from a function of one BIGINT. */
+    void defineTableFunction(String name, DuckDBTableFunction<?, ?, ?> function) {
+        try (var builder = DuckDBFunctions.tableFunction()) {
+            builder.withName(name)
+                    .withParameter(DuckDBColumnType.BIGINT)
+                    .withFunction(function)
                     .register(root);
         } catch (SQLException e) {
             throw EngineErrors.translate(e);

@@ -6,11 +6,12 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,10 @@ public final class RowLayout {
     private final Field[] valueFields;
     private final boolean keepsKey;
 
-    private record Field(String name, Column column, String type, CellType cell, boolean kept) {
+    /** A row is walked only as far as its last kept column. */
+    private final int valueFieldsRead;
+
+    record Field(String name, Column column, String type, CellType cell, boolean kept) {
         @Nullable
         Object raw(@Nullable Object value) {
             return value == null ? null : JavaValues.toRaw(type, cell, value);
@@ -36,6 +40,7 @@ public final class RowLayout {
         this.keyFields = fields(schema, schema.keyColumns(), kept);
         this.valueFields = fields(schema, schema.valueColumns(), kept);
         this.keepsKey = Arrays.stream(keyFields).anyMatch(Field::kept);
+        this.valueFieldsRead = Stream.of(valueFields).map(Field::kept).toList().lastIndexOf(true) + 1;
     }
 
     /** A layout with all the columns. Adding a column to the schema adds one at the end. */
@@ -76,11 +81,16 @@ public final class RowLayout {
 
     /** The columns, as {@code CREATE TABLE} lists them. */
     public String definitions() {
-        List<String> definitions = new ArrayList<>(List.of(TableSchema.COMMIT_TIMESTAMP + " BIGINT"));
-        for (Field[] fields : List.of(keyFields, valueFields)) {
-            Arrays.stream(fields).filter(Field::kept).forEach(field -> definitions.add(field.name + " " + field.type));
-        }
-        return String.join(", ", definitions);
+        var definitions = new StringJoiner(", ").add(TableSchema.COMMIT_TIMESTAMP + " BIGINT");
+        keptFields().forEach(field -> definitions.add(field.name + " " + field.type));
+        return definitions.toString();
+    }
+
+    /** The columns after {@code _commit_ts}. */
+    List<Field> keptFields() {
+        return Stream.concat(Stream.of(keyFields), Stream.of(valueFields))
+                .filter(Field::kept)
+                .toList();
     }
 
     /** The statements that give a table with all the columns of an older layout those added since, with their defaults. */
@@ -105,6 +115,10 @@ public final class RowLayout {
 
     /** Adds a row's cells. Cells that the row lacks are their defaults, and any beyond the schema are left out. */
     public void write(TableWriter writer, Key key, long commitTimestamp, byte[] value) {
+        writeCells(writer, key, commitTimestamp, value);
+    }
+
+    void writeCells(CellSink writer, Key key, long commitTimestamp, byte[] value) {
         writer.add(commitTimestamp);
         if (keepsKey) {
             List<Object> keyValues = key.values(schema.keyTypes());
@@ -115,7 +129,8 @@ public final class RowLayout {
             }
         }
         var cells = new RowValue.Cursor(value);
-        for (Field field : valueFields) {
+        for (int i = 0; i < valueFieldsRead; i++) {
+            Field field = valueFields[i];
             cells.next();
             if (field.kept) {
                 writer.addRaw(field.cell, raw(field, cells, value));
@@ -130,6 +145,7 @@ public final class RowLayout {
         return switch (field.cell) {
             case VARCHAR -> Arrays.copyOfRange(row, cell.offset(), cell.offset() + cell.length());
             case BIGINT, TIMESTAMP -> Cells.readLong(row, cell.offset(), cell.length());
+            case DECIMAL -> cell.value(field.column);
             default -> field.raw(cell.value(field.column));
         };
     }

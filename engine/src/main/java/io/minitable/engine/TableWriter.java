@@ -5,7 +5,7 @@ import org.duckdb.DuckDBAppender;
 import org.jspecify.annotations.Nullable;
 
 /** Appends rows to one table, a cell at a time, in the order of its columns. */
-public final class TableWriter {
+public final class TableWriter implements CellSink {
     private final DuckDBAppender appender;
 
     TableWriter(DuckDBAppender appender) {
@@ -21,7 +21,7 @@ public final class TableWriter {
         }
     }
 
-    /** Adds a BIGINT. */
+    @Override
     public void add(long value) {
         addRaw(CellType.BIGINT, value);
     }
@@ -31,7 +31,8 @@ public final class TableWriter {
         addRaw(CellType.BLOB, value);
     }
 
-    void addRaw(CellType type, @Nullable Object raw) {
+    @Override
+    public void addRaw(CellType type, @Nullable Object raw) {
         try {
             if (raw == null) {
                 appender.appendNull();

@@ -7,6 +7,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletQueryRequest;
+import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a partial query on the leader of each tablet. Each tablet is read at one point in time of its own. */
 public final class TabletFetcher {
@@ -45,7 +47,14 @@ public final class TabletFetcher {
     /** Starts the query. Tablets are read a little ahead of the feed, so a reader that stops early spares the others. */
     public Feed fetch(
             Read.Partial read, io.minitable.client.Table table, boolean allowLargeScans, Cancellation cancellation) {
-        List<KeyRange> inKeyOrder = byTablet(read.ranges(), table, cancellation);
+        var span = new KeyRange(
+                read.ranges().getFirst().start(), read.ranges().getLast().end());
+        // A range with two ends is mostly small, and then the calls that find its tablet would take longer than it.
+        String knownLeader = span.hasEnd() && !span.start().equals(Key.EMPTY)
+                ? cancellation.await(table.knownLeader(span)).orElse(null)
+                : null;
+        List<KeyRange> inKeyOrder =
+                knownLeader != null ? read.ranges() : byTablet(read.ranges(), cancellation.await(table.tablets(span)));
         List<KeyRange> pieces =
                 read.enough().which() == Read.Enough.Which.HIGHEST_KEYS ? inKeyOrder.reversed() : inKeyOrder;
         boolean mayStopEarly = !read.enough().equals(Read.Enough.ALL);
@@ -64,7 +73,13 @@ public final class TabletFetcher {
                         return () -> null;
                     }
                     guard.check(table.name(), piece - read.ranges().size() + 2, allowLargeScans);
-                    return fetchRange(read, table, pieces.get(piece), rows -> rowCounts.addAndGet(piece, rows), stop);
+                    return fetchRange(
+                            read,
+                            table,
+                            pieces.get(piece),
+                            knownLeader,
+                            rows -> rowCounts.addAndGet(piece, rows),
+                            stop);
                 })
                 .toList();
         int width = read.query().getAggregated() || !read.query().getFinish().isEmpty()
@@ -74,13 +89,9 @@ public final class TabletFetcher {
     }
 
     /** Cuts the ranges where tablets end. The cuts only divide the work, so it does no harm if they are out of date. */
-    private static List<KeyRange> byTablet(
-            List<KeyRange> ranges, io.minitable.client.Table table, Cancellation cancellation) {
+    private static List<KeyRange> byTablet(List<KeyRange> ranges, List<TabletRoute> tablets) {
         NavigableSet<Key> cuts = new TreeSet<>();
-        cancellation
-                .await(table.tablets(
-                        new KeyRange(ranges.getFirst().start(), ranges.getLast().end())))
-                .forEach(route -> cuts.add(Key.from(route.getKeys().getStart())));
+        tablets.forEach(route -> cuts.add(Key.from(route.getKeys().getStart())));
         List<KeyRange> pieces = new ArrayList<>();
         for (KeyRange range : ranges) {
             Key start = range.start();
@@ -98,11 +109,14 @@ public final class TabletFetcher {
             Read.Partial read,
             io.minitable.client.Table table,
             KeyRange keys,
+            @Nullable String knownLeader,
             LongConsumer rowCounter,
             Cancellation cancellation) {
         long giveUpNanos = 0;
         for (int attempt = 0; ; attempt++) {
-            String leader = cancellation.await(table.leaderAddress(keys.start()));
+            String leader = attempt == 0 && knownLeader != null
+                    ? knownLeader
+                    : cancellation.await(table.leaderAddress(keys.start()));
             try (RemoteQuery query = start(read, keys, leader)) {
                 KeyRange answered = Messages.range(query.await(cancellation).getKeys());
                 if (!answered.start().equals(keys.start()) || !keys.encloses(answered)) {
@@ -117,7 +131,7 @@ public final class TabletFetcher {
                         cancellation);
                 rowCounter.accept(first.rowCount());
                 return keys.after(answered)
-                        .map(rest -> first.then(() -> fetchRange(read, table, rest, rowCounter, cancellation)))
+                        .map(rest -> first.then(() -> fetchRange(read, table, rest, null, rowCounter, cancellation)))
                         .orElse(first);
             } catch (MinitableException failure) {
                 giveUpNanos = attempt == 0 ? System.nanoTime() + RETRY_LIMIT.toNanos() : giveUpNanos;

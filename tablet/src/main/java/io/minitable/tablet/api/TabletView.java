@@ -4,8 +4,8 @@ import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 
 /**
- * A tablet's rows and change log, frozen at one timestamp. It outlives splits and moves, and may be
- * used by one thread at a time, normally a worker.
+ * A tablet's rows and change log, frozen at one timestamp. It outlives splits and moves, and is read by
+ * workers. Several threads may each read a cursor of their own.
  */
 public interface TabletView extends AutoCloseable {
     /** The view has exactly the writes at or below this timestamp. */

@@ -4,11 +4,14 @@ import com.google.common.base.Suppliers;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
+import io.minitable.engine.RowScans;
 import io.minitable.engine.query.QueryHost;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.TabletQueryRequest;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.tablet.api.LocalTablets;
 import java.nio.file.Path;
@@ -19,19 +22,33 @@ import java.util.function.Supplier;
 public final class TabletQueryService {
     private final LocalTablets tablets;
     private final QueryHost host;
+    private final Supplier<Reader> reader;
+
+    /** DuckDB's own threads take their priority from this one, and so give way to writes. */
+    private final Worker opener;
+
+    private boolean isOpen;
+
+    private record Reader(Engine engine, RowScans scans) {}
 
     private TabletQueryService(Environment environment, LocalTablets tablets, Path folder) {
         long memoryBytes = environment.settings().bytes("tablet.query_memory", 256L << 20);
         int threads = environment.settings().count("tablet.query_threads", 2);
-        // Each query has one thread: reading its rows costs more than running its SQL.
-        Supplier<Engine> engine = Suppliers.memoize(() -> Engine.open(folder, memoryBytes, 1));
+        int scanThreads = environment
+                .settings()
+                .count("tablet.scan_threads", Math.min(8, Runtime.getRuntime().availableProcessors()));
+        this.reader = Suppliers.memoize(() -> {
+            Engine engine = Engine.open(folder, memoryBytes, scanThreads);
+            return new Reader(engine, new RowScans(engine));
+        });
+        this.opener = environment.newBackgroundWorker("tablet-engine", 1);
         this.tablets = tablets;
         this.host = new QueryHost(
                 environment,
                 "tablet",
                 QueryMethods.TABLET_PAGING,
                 threads,
-                () -> engine.get().session());
+                () -> reader.get().engine().session());
     }
 
     /** Starts serving, on the tablets' loop. The folder is for scratch files, and is made when first needed. */
@@ -45,7 +62,16 @@ public final class TabletQueryService {
         return host.start(
                 request.getQueryId(),
                 request.getTimeoutMillis(),
-                () -> tablets.linearizableView(request.getTableId(), keys.start())
-                        .thenApply(view -> new TabletQuery(request.getQuery(), schema, keys, view)));
+                () -> opened().thenCompose(_ -> tablets.linearizableView(request.getTableId(), keys.start()))
+                        .thenApply(view -> new TabletQuery(
+                                request.getQuery(),
+                                schema,
+                                keys,
+                                view,
+                                reader.get().scans())));
+    }
+
+    private CompletableFuture<Void> opened() {
+        return isOpen ? Futures.done() : opener.call(reader::get).thenRun(() -> isOpen = true);
     }
 }

@@ -27,6 +27,9 @@ public final class Rows {
     /** The smallest stratum: an even sample of any tablet that is cheap to read. */
     public static final HashBand SMALLEST_STRATUM = STRATA.getFirst();
 
+    /** How many of a tablet's rows each row of the smallest stratum stands for. */
+    public static final long ROWS_FOR_ONE_IN_SMALLEST = 64;
+
     private static final int PREFIX_BYTES = Long.BYTES + 1;
 
     private Rows() {}

@@ -1,6 +1,7 @@
 package io.minitable.tablet.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -10,6 +11,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
+import io.minitable.engine.RowScans;
 import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
@@ -18,8 +20,10 @@ import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.storage.StoreException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,13 +32,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TabletQueryTest {
     private static final long ROWS = 50_000;
+    private static final int BODY_BYTES = 2_000;
     private static final TableSchema WRITTEN =
             TableSchema.of(List.of(Column.of("body", ColumnType.TEXT), Column.of("id", ColumnType.BIGINT)), "id");
     private static final TableSchema CURRENT = WRITTEN.withColumn(new Column("added", ColumnType.INTEGER, true, 3));
 
     private Engine engine;
     private EngineSession session;
-    private long rowsRead;
+    private RowScans scans;
+    private final AtomicLong rowsRead = new AtomicLong();
+    private long unreadableId = -1;
 
     /** A tablet with the ids below {@link #ROWS}, each committed at twice its id. */
     private final class CountingTablet implements TabletView {
@@ -51,7 +58,8 @@ class TabletQueryTest {
         @Override
         public RowCursor rows(KeyRange keys, HashBand band) {
             var ids = LongStream.range(0, ROWS)
-                    .filter(id -> keys.contains(Key.of(id)))
+                    .filter(id -> keys.contains(Key.of(id))
+                            && band.contains(Key.of(id).hash()))
                     .iterator();
             return new RowCursor() {
                 @Override
@@ -59,17 +67,20 @@ class TabletQueryTest {
                     if (!ids.hasNext()) {
                         return null;
                     }
-                    rowsRead++;
+                    rowsRead.incrementAndGet();
                     long id = ids.nextLong();
+                    if (id == unreadableId && band.equals(HashBand.ALL)) {
+                        throw new StoreException(StoreException.Kind.CORRUPT, "a bad block", null);
+                    }
                     return new StoredRow(
                             Key.of(id),
                             2 * id,
-                            WRITTEN.valueOf(List.of("x".repeat(100), id)).toByteArray());
+                            WRITTEN.valueOf(List.of("x".repeat(BODY_BYTES), id)).toByteArray());
                 }
 
                 @Override
                 public long rowsRead() {
-                    return rowsRead;
+                    return rowsRead.get();
                 }
 
                 @Override
@@ -88,7 +99,8 @@ class TabletQueryTest {
 
     @BeforeEach
     void open(@TempDir Path folder) {
-        engine = Engine.open(folder, 128 << 20, 1);
+        engine = Engine.open(folder, 128 << 20, 4);
+        scans = new RowScans(engine);
         session = engine.session();
     }
 
@@ -99,7 +111,7 @@ class TabletQueryTest {
     }
 
     private List<Object> merged(PartialQuery.Builder query, KeyRange keys, String merge) {
-        try (var pages = new TabletQuery(query.build(), CURRENT, keys, new CountingTablet());
+        try (var pages = new TabletQuery(query.build(), CURRENT, keys, new CountingTablet(), scans);
                 EngineSession gateway = engine.session()) {
             QueryPage page;
             do {
@@ -132,7 +144,24 @@ class TabletQueryTest {
         var query = PartialQuery.newBuilder().addOutputs("c1").addOutputs("c0");
 
         assertThat(merged(query, KeyRange.ALL, "count(*), count(DISTINCT p0), min(length(p1))"))
-                .containsExactly(ROWS, ROWS, 100L);
+                .containsExactly(ROWS, ROWS, (long) BODY_BYTES);
+    }
+
+    @Test
+    void aRowThatCannotBeReadFailsTheQueryWithItsOwnError() {
+        unreadableId = ROWS - 100;
+
+        assertThatThrownBy(() -> merged(PartialQuery.newBuilder().setAggregated(true), KeyRange.ALL, "sum(p0)"))
+                .isInstanceOf(StoreException.class);
+        assertThatThrownBy(() -> merged(PartialQuery.newBuilder().addOutputs("c1"), KeyRange.ALL, "count(*)"))
+                .isInstanceOf(StoreException.class);
+    }
+
+    @Test
+    void anExpressionThatFailsKeepsItsMessage() {
+        var query = PartialQuery.newBuilder().setAggregated(true).setFilter("1 / (c1 - 20000) > 0");
+
+        assertThatThrownBy(() -> merged(query, KeyRange.ALL, "sum(p0)")).hasMessageContaining("division by zero");
     }
 
     @Test
@@ -142,9 +171,9 @@ class TabletQueryTest {
                 .setFinish("FROM partial LIMIT 5")
                 .build();
 
-        try (var pages = new TabletQuery(query, CURRENT, KeyRange.ALL, new CountingTablet())) {
+        try (var pages = new TabletQuery(query, CURRENT, KeyRange.ALL, new CountingTablet(), scans)) {
             assertThat(pages.next(session).getRows().getRowCount()).isEqualTo(5);
         }
-        assertThat(rowsRead).isLessThan(ROWS / 5);
+        assertThat(rowsRead.get()).isLessThan(ROWS / 5);
     }
 }

@@ -3,7 +3,9 @@ package io.minitable.tablet.storage.rocks;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreException;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -12,11 +14,18 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
-/** A RocksDB iterator that reports a failed read instead of looking finished. */
+/**
+ * A RocksDB iterator that reports a failed read instead of looking finished. Its monitor keeps it from being released
+ * while in use. That also keeps the database open, without the lock that all the threads of a scan would contend for.
+ */
 final class RocksCursor implements StoreCursor {
     private final RocksDatabase database;
     private final RocksIterator iterator;
     private final Runnable release;
+
+    /** Copying through this costs less than having native code make each array. */
+    private final byte[] scratch = new byte[1024];
+
     private byte @Nullable [] key;
 
     private RocksCursor(RocksDatabase database, RocksDB rocks, @Nullable Snapshot snapshot, Span span) {
@@ -30,7 +39,9 @@ final class RocksCursor implements StoreCursor {
         RocksIterator opened = rocks.newIterator(database.family(span.space()), options);
         iterator = opened;
         release = database.releaseOnce(_ -> {
-            opened.close();
+            synchronized (this) {
+                opened.close();
+            }
             options.close();
             end.close();
         });
@@ -58,24 +69,30 @@ final class RocksCursor implements StoreCursor {
     }
 
     @Override
-    public byte[] value() {
-        return database.call(_ -> open().value());
+    public synchronized byte[] value() {
+        return copy(open()::value);
     }
 
     @Override
-    public void next() {
-        database.run(_ -> {
-            open().next();
-            moved();
-        });
+    public synchronized void next() {
+        open().next();
+        moved();
     }
 
     @Override
-    public void seek(byte[] target) {
-        database.run(_ -> {
-            open().seek(target);
-            moved();
-        });
+    public synchronized void seek(byte[] target) {
+        open().seek(target);
+        moved();
+    }
+
+    /** The reader fills an array as far as it can, and returns the whole length. */
+    private byte[] copy(ToIntFunction<byte[]> reader) {
+        int length = reader.applyAsInt(scratch);
+        byte[] bytes = Arrays.copyOf(scratch, length);
+        if (length > scratch.length) {
+            int _ = reader.applyAsInt(bytes);
+        }
+        return bytes;
     }
 
     private RocksIterator open() {
@@ -85,10 +102,14 @@ final class RocksCursor implements StoreCursor {
         return iterator;
     }
 
-    private void moved() throws RocksDBException {
-        key = iterator.isValid() ? iterator.key() : null;
+    private void moved() {
+        key = iterator.isValid() ? copy(iterator::key) : null;
         if (key == null) {
-            iterator.status();
+            try {
+                iterator.status();
+            } catch (RocksDBException e) {
+                throw database.translate(e);
+            }
         }
     }
 

@@ -12,7 +12,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Snapshot;
 
-/** A RocksDB snapshot, for one thread at a time. */
+/** A RocksDB snapshot. Any thread may open a cursor of its own. */
 final class RocksSnapshot implements StoreSnapshot {
     private final RocksDatabase database;
     private final Snapshot snapshot;
@@ -38,7 +38,7 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public StoreCursor cursor(Span span) {
+    public synchronized StoreCursor cursor(Span span) {
         requireOpen();
         StoreCursor cursor = RocksCursor.open(database, snapshot, span);
         cursors.add(cursor);
@@ -52,7 +52,7 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         closed = true;
         cursors.forEach(StoreCursor::close);
         release.run();
