@@ -49,6 +49,10 @@ specification that it was built to. None of them is in this repository.
 - [Intervals that hold on skewed data](intervals.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
 
+**Running it**
+
+- [What an operator's mistakes should cost](operating.md)
+
 **Testing and measuring**
 
 - [The whole-system simulator](simulator.md)

@@ -151,7 +151,7 @@ The rest was only read.
 | `minitable_stale()` was false in an answer whose notice said 5,470 ms and stale. Tools that hide notices saw a fresh answer. | Probe, with a slow join on the gateway. The functions are filled in before that step. | Such a query is now refused with `72000`. `minitable_age_ms()` is still the age before the step, as the manual now says. |
 | A tablet server never became healthy again. | Seed 106. It was paused while a tablet was made and truncated. A late append then made a blank replica, whose only contact had gone back to a disk without the tombstone. The controllers cannot delete a replica of no known table. | Fixed **by the checker** in `273bf7b`: such a replica is forgotten after 10 s, as a restart would forget it. |
 | The Java client's manual named `erase(key)`, which `Table` lacked. | A compiler error. | Added **by the checker**. |
-| While `cluster start` waits for nodes to catch up, for at most a minute, the death of any node makes it kill all that it launched, though they serve. | An earlier run of `workload` had no writes for 13 s after one kill. A failed failover was the wrong guess: a second run showed three servers dead. | **Not changed.** It concerns only local clusters, and `check` passed the first of those runs. |
+| While `cluster start` waits for nodes to catch up, for at most a minute, the death of any node makes it kill all that it launched, though they serve. | An earlier run of `workload` had no writes for 13 s after one kill. A failed failover was the wrong guess: a second run showed three servers dead. | `check` passed the first of those runs. Fixed later: it now [stops nothing](operating.md). |
 
 ### The review
 

@@ -1,6 +1,7 @@
 package io.minitable.cli;
 
 import io.minitable.cli.cluster.ClusterCommand;
+import io.minitable.cli.demo.DemoCommand;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.lab.check.CheckCommand;
 import io.minitable.lab.failures.FailureBenchCommand;
@@ -8,6 +9,7 @@ import io.minitable.lab.features.FeatureBenchCommand;
 import io.minitable.lab.history.ExcerptCommand;
 import io.minitable.lab.panel.PanelBenchmark;
 import io.minitable.lab.report.ReportCommand;
+import io.minitable.lab.sim.SimulateCommand;
 import io.minitable.lab.workload.WorkloadCommand;
 import io.minitable.lab.writes.WriteBenchCommand;
 import io.minitable.node.Commands;

@@ -1,4 +1,7 @@
-/** The {@code minitable} command. */
+/**
+ * The {@code minitable} command. {@link io.minitable.cli.Main} lists its subcommands: {@code node} is in the module of
+ * that name, and those that test or measure are in {@code lab}, beside their work.
+ */
 @NullMarked
 package io.minitable.cli;
 

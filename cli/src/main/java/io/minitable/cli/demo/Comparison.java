@@ -1,4 +1,4 @@
-package io.minitable.cli;
+package io.minitable.cli.demo;
 
 import com.google.common.base.Stopwatch;
 import java.sql.Connection;

@@ -1,11 +1,8 @@
-package io.minitable.cli;
+package io.minitable.lab.sim;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import io.minitable.lab.sim.Campaign;
-import io.minitable.lab.sim.ScaleRun;
-import io.minitable.lab.sim.Simulation;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,7 +15,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "simulate",
         description = "Run the whole system under random faults, on a virtual clock, and check its promises.")
-final class SimulateCommand implements Callable<Integer> {
+public final class SimulateCommand implements Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
 

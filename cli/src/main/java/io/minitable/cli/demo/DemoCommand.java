@@ -1,4 +1,4 @@
-package io.minitable.cli;
+package io.minitable.cli.demo;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
         name = "demo",
         showDefaultValues = true,
         description = "Show estimates beside exact answers, on a throwaway cluster under churn.")
-final class DemoCommand implements Callable<Integer> {
+public final class DemoCommand implements Callable<Integer> {
     private static final Duration BETWEEN_COMPARISONS = Duration.ofSeconds(10);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int ROWS = Math.min(1_000_000, 60_000 * CORES);
@@ -41,12 +41,26 @@ final class DemoCommand implements Callable<Integer> {
     @Option(names = "--base-port", paramLabel = "P", description = "SQL is on P and P+1, and the rest below P+1000.")
     private int basePort = Layout.DEFAULT_BASE_PORT;
 
+    private volatile boolean ending;
+
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         Layout layout = new Layout(basePort, 3, 2, Map.of());
         layout.requireFreePorts();
         LocalCluster cluster = LocalCluster.define(Files.createTempDirectory("minitable-demo-"), layout);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
+        try {
+            show(cluster);
+        } catch (SQLException | RuntimeException failed) {
+            // After Ctrl-C, whatever was under way fails as the nodes go.
+            if (!ending) {
+                throw failed;
+            }
+        }
+        return 0;
+    }
+
+    private void show(LocalCluster cluster) throws IOException, SQLException, InterruptedException {
         System.out.println("Starting 3 controllers, 3 tablet servers, 2 sample servers and 2 gateways...");
         cluster.start();
 
@@ -63,7 +77,6 @@ final class DemoCommand implements Callable<Integer> {
                 Connection connection = target.connect(Duration.ofMinutes(1))) {
             compareUntilTheEnd(connection, cluster);
         }
-        return 0;
     }
 
     private void compareUntilTheEnd(Connection connection, LocalCluster cluster)
@@ -85,7 +98,8 @@ final class DemoCommand implements Callable<Integer> {
         } while (Instant.now().isBefore(end));
     }
 
-    private static void remove(LocalCluster cluster) {
+    private void remove(LocalCluster cluster) {
+        ending = true;
         cluster.kill();
         try {
             MoreFiles.deleteRecursively(cluster.dir(), RecursiveDeleteOption.ALLOW_INSECURE);
