@@ -14,6 +14,9 @@ async function use(page, address) {
   const card = page.locator("section", { hasText: "Samples of <b>console</b>" });
   await card.getByText("ready", { exact: true }).nth(1).waitFor();
   await card.getByText("Age of the watermark").waitFor();
+  // About half of the table's 3,000 rows, and a tenth.
+  await card.locator("tr", { hasText: "50%" }).getByText(/^1,[45]\d\d$/).waitFor();
+  await card.locator("tr", { hasText: "10%" }).getByText(/^[23]\d\d$/).waitFor();
   await page.locator("#nodes").getByText("sample-2").waitFor();
   await page.locator("#tablets").getByText("<b>console</b>").waitFor();
 

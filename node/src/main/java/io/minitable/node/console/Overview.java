@@ -3,7 +3,6 @@ package io.minitable.node.console;
 import io.minitable.control.ControlClient;
 import io.minitable.control.SampleProgress;
 import io.minitable.core.Key;
-import io.minitable.core.Rate;
 import io.minitable.node.NodeSummary;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TableSampleStatus;
@@ -14,7 +13,6 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
-import io.minitable.rpc.cluster.ControllerChannel;
 import java.util.Comparator;
 import java.util.List;
 
@@ -36,7 +34,7 @@ final class Overview {
             long auditMismatches,
             List<SampleTrends.Point> trend) {}
 
-    /** The share is of the rows of the table's largest sample. */
+    /** The share is of the table's rows. */
     record SampleRow(String rate, boolean ready, double progress, double share) {}
 
     record TabletRow(
@@ -53,7 +51,7 @@ final class Overview {
     Overview(Environment environment, Cluster cluster) {
         this.cluster = cluster;
         this.controllers = new ControlClient(environment, cluster);
-        this.trends = new SampleTrends(environment, new ControllerChannel(environment, cluster));
+        this.trends = new SampleTrends(environment, cluster);
     }
 
     Page read() {
@@ -73,13 +71,14 @@ final class Overview {
 
     private TableRow row(Catalog.Table table) {
         TableSampleStatus status = trends.latest(table.id()).orElse(TableSampleStatus.getDefaultInstance());
-        List<Rate> rates = table.sampleRates();
-        List<SampleRow> samples = rates.stream()
+        List<SampleRow> samples = table.sampleRates().stream()
                 .map(rate -> {
                     SampleProgress progress = SampleProgress.of(table, rate, status);
-                    double share = rate.percent().doubleValue()
-                            / rates.getLast().percent().doubleValue();
-                    return new SampleRow(rate.toString(), progress.ready(), progress.fraction(), share);
+                    return new SampleRow(
+                            rate.toString(),
+                            progress.ready(),
+                            progress.fraction(),
+                            rate.fraction().doubleValue());
                 })
                 .toList();
         return new TableRow(

@@ -32,11 +32,11 @@ function sampleCard({ name, samples, holdback, auditedRows, auditMismatches, tre
     [
       ["Sample", (sample) => html("span", { class: seriesClass(largestFirst.indexOf(sample)) }, `● ${sample.rate}`)],
       ["State", (sample) => (sample.ready ? state("ready", true) : `backfilling, ${whole(100 * sample.progress)}%`)],
-      ["Rows, about", (sample) => (latest && sample.ready ? whole(latest.rows * sample.share) : ""), "number"],
+      ["Rows, about", (sample) => (latest && sample.ready ? whole(latest.tableRows * sample.share) : ""), "number"],
     ],
     largestFirst,
   );
-  const rowsOf = (sample) => trend.map((point) => [point.timeMillis, point.rows * sample.share]);
+  const rowsOf = (sample) => trend.map((point) => [point.timeMillis, point.tableRows * sample.share]);
   const charts = latest
     ? [
         trendChart("Rows", largestFirst.map(rowsOf)),
