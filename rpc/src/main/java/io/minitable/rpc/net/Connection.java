@@ -5,19 +5,23 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** What both ends of a connection share: frames in, and frames out gathered over a turn. On the I/O loop only. */
+/** What both ends of a connection share: frames in, and frames out gathered over a turn. On its I/O thread only. */
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Past this many unsent bytes, a caller is refused and a server stops reading. */
     static final int MAX_UNSENT_BYTES = 16 * 1024 * 1024;
@@ -32,6 +36,20 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private long gatheredBytes;
     private boolean hasReceived;
     private boolean closed;
+
+    static ChannelInitializer<Channel> pipeline(@Nullable SslContext tls, Supplier<Connection> connection) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config()
+                        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+                if (tls != null) {
+                    channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                }
+                channel.pipeline().addLast(Frame.splitter(), connection.get());
+            }
+        };
+    }
 
     abstract void onFrame(Frame frame) throws IOException;
 

@@ -47,7 +47,6 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
             Settings settings,
             MeterRegistry meters,
             BiConsumer<String, Throwable> onHalt,
-            ThreadLoop ioLoop,
             Switchboard switchboard,
             List<ExecutorService> threads) {}
 
@@ -66,12 +65,28 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
      */
     public static ProcessEnvironment start(
             NodeRef self, Settings settings, MeterRegistry meters, BiConsumer<String, Throwable> onHalt) {
-        EventLoop ioThread = new MultiThreadIoEventLoopGroup(1, threads("io"), Transport.BEST.handlers()).next();
-        ThreadLoop ioLoop = loopOn(ioThread, onHalt);
-        Switchboard switchboard =
-                new Switchboard(ioThread, ioLoop, credentials(settings).orElse(null), meters);
-        List<ExecutorService> threads = new CopyOnWriteArrayList<>(List.of(ioThread));
-        return new ProcessEnvironment(new Shared(self, settings, meters, onHalt, ioLoop, switchboard, threads), ioLoop);
+        return start(self, settings, meters, onHalt, List.of(newIoThread("io"), newIoThread("bulk")));
+    }
+
+    /** The last of the threads makes the bulk lane's calls. */
+    private static ProcessEnvironment start(
+            NodeRef self,
+            Settings settings,
+            MeterRegistry meters,
+            BiConsumer<String, Throwable> onHalt,
+            List<EventLoop> ioThreads) {
+        Switchboard switchboard = new Switchboard(
+                ioThreads.getFirst(),
+                ioThreads.getLast(),
+                thread -> loopOn(thread, onHalt),
+                credentials(settings).orElse(null),
+                meters);
+        Shared shared = new Shared(self, settings, meters, onHalt, switchboard, new CopyOnWriteArrayList<>(ioThreads));
+        return new ProcessEnvironment(shared, loopOn(ioThreads.getFirst(), onHalt));
+    }
+
+    private static EventLoop newIoThread(String name) {
+        return new MultiThreadIoEventLoopGroup(1, threads(name), Transport.BEST.handlers()).next();
     }
 
     /** The environment of a program that calls nodes and is not one. */
@@ -82,7 +97,8 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
                         CERTIFICATES_SETTING, certificates.map(Path::toString).orElse(""))),
                 new CompositeMeterRegistry(),
                 (reason, cause) ->
-                        System.getLogger(ProcessEnvironment.class.getName()).log(Level.ERROR, reason, cause));
+                        System.getLogger(ProcessEnvironment.class.getName()).log(Level.ERROR, reason, cause),
+                List.of(newIoThread("io")));
     }
 
     public static Optional<Credentials> credentials(Settings settings) {
@@ -172,7 +188,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
     /** Closes the sockets and ends the threads. Never call it on a loop. */
     @Override
     public void close() {
-        shared.ioLoop.execute(shared.switchboard::hangUp);
+        shared.switchboard.hangUp();
         for (ExecutorService threads : shared.threads.reversed()) {
             if (threads instanceof EventExecutor loopThread) {
                 loopThread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();

@@ -10,56 +10,48 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.net.InboundConnection.Service;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A process's listening socket, its connections to peers, and the handlers of its methods. */
+/** A process's listening socket, the handlers of its methods, and its calls to peers. */
 final class Switchboard {
-    private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(50);
-    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-
     private final EventLoop ioThread;
     private final ThreadLoop ioLoop;
     private final @Nullable Credentials credentials;
-    private final @Nullable SslContext clientTls;
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
-    private final Map<Line, OutboundConnection> connections = new HashMap<>();
+    private final Dialer live;
+    private final Dialer bulk;
     private final Counter dropped;
 
-    private record Line(String address, Method.Lane lane) {}
-
-    Switchboard(EventLoop ioThread, ThreadLoop ioLoop, @Nullable Credentials credentials, MeterRegistry meters) {
+    /** The bulk lane's calls are made on {@code bulkThread}, which may be the I/O thread. */
+    Switchboard(
+            EventLoop ioThread,
+            EventLoop bulkThread,
+            Function<EventLoop, ThreadLoop> loops,
+            @Nullable Credentials credentials,
+            MeterRegistry meters) {
         this.ioThread = ioThread;
-        this.ioLoop = ioLoop;
+        this.ioLoop = loops.apply(ioThread);
         this.credentials = credentials;
-        this.clientTls = credentials == null ? null : credentials.forNodeClient();
+        SslContext tls = credentials == null ? null : credentials.forNodeClient();
+        this.live = new Dialer(ioThread, ioLoop, tls);
+        this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls);
         this.dropped = Counter.builder("minitable.rpc.dropped")
                 .description("One-way messages dropped because the peer was unreachable or far behind")
                 .register(meters);
-        Gauge.builder("minitable.rpc.connections", connections, Map::size)
+        Gauge.builder("minitable.rpc.connections", () -> live.connectionCount() + bulk.connectionCount())
                 .description("Connections that this node has opened to others")
                 .register(meters);
-        ioLoop.every(OutboundConnection.CHECK_INTERVAL, () -> {
-            connections.values().removeIf(Connection::isClosed);
-            List.copyOf(connections.values()).forEach(OutboundConnection::check);
-        });
     }
 
     void listen(InetSocketAddress address) {
@@ -68,7 +60,7 @@ final class Switchboard {
                 .channel(Transport.BEST.listener())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childHandler(pipeline(
+                .childHandler(Connection.pipeline(
                         credentials == null ? null : credentials.forNodeServer(),
                         () -> new InboundConnection(services, ioLoop)))
                 .bind(address)
@@ -83,9 +75,10 @@ final class Switchboard {
         return new LoopRpc(loop);
     }
 
-    /** Fails the calls in flight. On the I/O loop. */
+    /** Fails the calls in flight. */
     void hangUp() {
-        List.copyOf(connections.values()).forEach(connection -> connection.close("this process is closing"));
+        live.hangUp();
+        bulk.hangUp();
     }
 
     static <M extends MessageLite> M requireSendable(M message) {
@@ -95,54 +88,8 @@ final class Switchboard {
         return message;
     }
 
-    private OutboundConnection connectionTo(String address, Method.Lane lane) {
-        Line line = new Line(address, lane);
-        OutboundConnection existing = connections.get(line);
-        if (existing != null && !existing.shouldBeReplaced(PAUSE_AFTER_REFUSAL)) {
-            return existing;
-        }
-        OutboundConnection connection = new OutboundConnection(address, ioLoop);
-        connections.put(line, connection);
-        CompletableFuture.supplyAsync(() -> Address.parse(address).resolve(), Thread::startVirtualThread)
-                .whenCompleteAsync(
-                        (resolved, failure) -> {
-                            if (failure == null && !resolved.isUnresolved()) {
-                                connect(connection, resolved);
-                            } else {
-                                connection.close("there is no such host");
-                            }
-                        },
-                        ioLoop);
-        return connection;
-    }
-
-    private void connect(OutboundConnection connection, InetSocketAddress address) {
-        new Bootstrap()
-                .group(ioThread)
-                .channel(Transport.BEST.socket())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(pipeline(clientTls, () -> connection))
-                .connect(address)
-                .addListener(attempt -> {
-                    if (!attempt.isSuccess()) {
-                        connection.close(String.valueOf(attempt.cause().getMessage()));
-                    }
-                });
-    }
-
-    private static ChannelInitializer<Channel> pipeline(@Nullable SslContext tls, Supplier<Connection> connection) {
-        return new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                channel.config()
-                        .setWriteBufferWaterMark(
-                                new WriteBufferWaterMark(Connection.MAX_UNSENT_BYTES / 2, Connection.MAX_UNSENT_BYTES));
-                if (tls != null) {
-                    channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                }
-                channel.pipeline().addLast(Frame.splitter(), connection.get());
-            }
-        };
+    private Dialer dialer(Method<?, ?> method) {
+        return method.lane() == Method.Lane.BULK ? bulk : live;
     }
 
     private final class LoopRpc implements Rpc {
@@ -160,15 +107,15 @@ final class Switchboard {
             CompletableFuture<R> result = new CompletableFuture<>();
             // Always in a later task, so that a refusal never calls back into a caller that has not returned yet.
             answer.whenCompleteAsync((response, failure) -> Futures.settle(result, response, failure), loop);
-            ioLoop.runSoon(() -> connectionTo(address, method.lane()).call(method, request, timeout, answer));
+            dialer(method).withConnectionTo(address, connection -> connection.call(method, request, timeout, answer));
             return result;
         }
 
         @Override
         public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {
             requireSendable(message);
-            ioLoop.runSoon(() -> {
-                if (!connectionTo(address, method.lane()).send(method, message)) {
+            dialer(method).withConnectionTo(address, connection -> {
+                if (!connection.send(method, message)) {
                     dropped.increment();
                 }
             });
