@@ -25,6 +25,7 @@ import io.minitable.tablet.server.Loads;
 import io.minitable.tablet.server.ReadService;
 import io.minitable.tablet.server.Reporter;
 import io.minitable.tablet.server.Ticker;
+import io.minitable.tablet.server.WarmUp;
 import io.minitable.tablet.server.WriteService;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
@@ -46,6 +47,7 @@ public final class TabletRole implements Role {
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
     private final Ticker ticker;
+    private final WarmUp warmUp;
     private final long bootId;
     private volatile boolean healthy;
     private boolean stopping;
@@ -57,6 +59,7 @@ public final class TabletRole implements Role {
         replicas = new Replicas(environment, cluster.clock(), keeper, settings);
         ticker = new Ticker(environment.loop(), cluster, replicas, settings.tick());
         host = ReplicationHost.start(environment, "tablet", log, replicas);
+        warmUp = new WarmUp(environment.loop());
         bootId = environment.random().nextLong() | 1;
     }
 
@@ -83,7 +86,7 @@ public final class TabletRole implements Role {
         new WriteService(environment, cluster.clock(), replicas, loads, this::isDiskFull, settings.pendingWriteBytes())
                 .serve();
         new ReadService(environment, replicas).serve();
-        new AdminService(environment, replicas, host).serve();
+        new AdminService(environment, replicas, host, warmUp).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
@@ -123,6 +126,7 @@ public final class TabletRole implements Role {
     private void checkHealth() {
         healthy = !stopping
                 && host.groups().stream().allMatch(group -> group.status().caughtUp());
+        warmUp.note(healthy);
     }
 
     @Override

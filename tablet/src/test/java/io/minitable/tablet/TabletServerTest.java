@@ -18,6 +18,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
+import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.ScanRequest;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,27 @@ class TabletServerTest {
                         .mapToObj(key -> key(key).toByteString())
                         .toList())
                 .build();
+    }
+
+    @Test
+    void aRestartedServerIsWarmingUpUntilItHasKeptUpForAWhile() {
+        Server server = cluster.servers.getFirst();
+        BooleanSupplier warmingUp = () -> cluster.call(
+                        server,
+                        TabletAdminMethods.INSPECT,
+                        InspectReplicaRequest.newBuilder().setTabletId(TABLET).build())
+                .getWarmingUp();
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(warmingUp.getAsBoolean()).isFalse();
+
+        cluster.servers.forEach(Server::losePower);
+        server.restart();
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(warmingUp.getAsBoolean()).isTrue();
+
+        cluster.servers.subList(1, cluster.servers.size()).forEach(Server::restart);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(warmingUp.getAsBoolean()).isFalse();
     }
 
     @Test

@@ -160,7 +160,7 @@ final class TabletChanges {
                 .thenAccept(parent -> parent.ifPresent(tablets::learn));
     }
 
-    /** Asks the successor first. One that has just died still counts as up, and seems short of leaders. */
+    /** Asks the successor first. One that has just died or just come back counts as up, and seems short of leaders. */
     void handOver(TabletDescriptor tablet, NodeRef leader, NodeRef successor) {
         long tabletId = tablet.getTabletId();
         tablets.status(tabletId).busyUntil.set(term.nowNanos(), SETTLING_TIME);
@@ -169,7 +169,7 @@ final class TabletChanges {
                         TabletAdminMethods.INSPECT,
                         InspectReplicaRequest.newBuilder().setTabletId(tabletId).build())
                 .thenAccept(answer -> {
-                    if (answer.filter(InspectReplicaResponse::getHasData).isPresent()) {
+                    if (answer.filter(replica -> replica.getHasData() && !replica.getWarmingUp()).isPresent()) {
                         count("handover");
                         commands.send(
                                 leader,

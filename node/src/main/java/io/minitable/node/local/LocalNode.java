@@ -48,7 +48,7 @@ public final class LocalNode {
             "-XX:ParallelGCThreads=4",
             "-XX:CICompilerCount=3",
             "-XX:-UsePerfData",
-            "-Xms48m");
+            "-Xms32m");
 
     // Room for rare collections under load, given back when idle. bin/minitable has the same for 'node'.
     private static final List<String> TABLET_SERVER_OPTIONS = List.of(

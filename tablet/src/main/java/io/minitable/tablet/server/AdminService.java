@@ -39,11 +39,14 @@ public final class AdminService {
     private final Environment environment;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
+    private final WarmUp warmUp;
 
-    public AdminService(Environment environment, Replicas replicas, ReplicationHost<List<WriteResult>> host) {
+    public AdminService(
+            Environment environment, Replicas replicas, ReplicationHost<List<WriteResult>> host, WarmUp warmUp) {
         this.environment = environment;
         this.replicas = replicas;
         this.host = host;
+        this.warmUp = warmUp;
     }
 
     public void serve() {
@@ -131,7 +134,8 @@ public final class AdminService {
     }
 
     private CompletableFuture<InspectReplicaResponse> inspect(InspectReplicaRequest request) {
-        InspectReplicaResponse.Builder response = InspectReplicaResponse.newBuilder();
+        InspectReplicaResponse.Builder response =
+                InspectReplicaResponse.newBuilder().setWarmingUp(!warmUp.isOver());
         host.group(request.getTabletId())
                 .map(ReplicatedGroup::status)
                 .ifPresent(status -> response.setTerm(status.term())

@@ -42,7 +42,10 @@ public final class RocksStore implements Store {
     private final Path directory;
     private final StoreOptions options;
     private final WriteOptions withoutLog;
-    private final WriteBatch pending;
+
+    /** Reused, as it keeps the memory of its largest batch. Guarded by this object's monitor. */
+    private WriteBatch pending;
+
     private volatile RocksDatabase database;
     private String lastScrubbedFile = "";
 
@@ -97,7 +100,7 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public void write(Consumer<Batch> edits) {
+    public synchronized void write(Consumer<Batch> edits) {
         RocksDatabase open = database;
         open.run(rocks -> {
             pending.clear();
@@ -117,6 +120,14 @@ public final class RocksStore implements Store {
         RocksDatabase open = database;
         try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             open.run(rocks -> rocks.flush(flush, open.families()));
+        }
+        releaseBatchMemory();
+    }
+
+    private synchronized void releaseBatchMemory() {
+        if (pending.isOwningHandle()) {
+            pending.close();
+            pending = new WriteBatch();
         }
     }
 
@@ -214,7 +225,7 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         database.close();
         pending.close();
         withoutLog.close();
