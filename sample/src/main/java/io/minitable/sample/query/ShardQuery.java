@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * of its own, so a result that is read slowly holds no fold back.
  */
 final class ShardQuery implements PageSource {
-    private static final long HEAVY_ROWS = 500_000;
+    /** A scan of more rows than this takes long. */
+    static final long HEAVY_ROWS = 500_000;
+
     private static final Duration SHORTAGE_PATIENCE = Duration.ofSeconds(2);
     private static final Duration SHORTAGE_PAUSE = Duration.ofMillis(200);
 

@@ -79,6 +79,25 @@ public final class CellSql {
         return cells(rows, reach.widen(query), query.hasWindow() ? edge(reach.inner()) : null);
     }
 
+    /** The cells of a relation that has the rows of {@link HeapSql#totalled}. */
+    String cellsOfTotalled(String relation) {
+        List<String> keys = new ArrayList<>(groups);
+        if (query.hasWindow()) {
+            keys.add(EDGE);
+        }
+        List<String> given = new ArrayList<>(keys);
+        given.add("_sign");
+        given.addAll(eachTotal((_, name) -> name));
+        List<String> columns = new ArrayList<>(keys);
+        columns.addAll(eachTotal((total, name) -> total.ofSignedCells(name) + " AS " + name));
+        return "SELECT %s FROM %s AS totalled(%s)%s"
+                .formatted(
+                        String.join(", ", columns),
+                        relation,
+                        String.join(", ", given),
+                        PartialSql.groupBy(keys.size()));
+    }
+
     /** A row's time if it lies outside the window, and otherwise NULL. */
     static String edge(TimeWindow inner) {
         return "CASE WHEN NOT (" + PartialSql.within(inner) + ") THEN " + inner.getExpression() + " END";
@@ -115,20 +134,26 @@ public final class CellSql {
         return results(merged(groups, cells, window));
     }
 
+    /** A relation with one cell for each group of some cells, for a shape without a window. */
+    String byGroup(String cells) {
+        return "(" + merged(groups, cells, query.getWindow()) + ")";
+    }
+
     /**
-     * As {@link #answer}, for a table that begins with this many cells of different groups. Joining the later cells to
-     * those costs less than grouping them all again.
+     * As {@link #answer}, for two relations that each have at most one cell for a group. Joining a few later cells to many
+     * costs less than grouping them all again.
+     *
+     * @param join FULL, or LEFT to leave out the groups that only the later cells have
      */
-    String answerByJoin(String cells, long distinctCells) {
-        String later = merged(groups, "(FROM " + cells + " WHERE rowid >= " + distinctCells + ")", query.getWindow());
+    String answerByJoin(String merged, String join, String later) {
         List<String> columns = new ArrayList<>();
         groups.forEach(group -> columns.add("coalesce(a.%s, b.%s) AS %s".formatted(group, group, group)));
         columns.addAll(eachTotal((total, name) -> total.ofTwo("a." + name, "b." + name) + " AS " + name));
         String same = groups.stream()
                 .map(group -> "a." + group + " IS NOT DISTINCT FROM b." + group)
                 .collect(joining(" AND "));
-        return results("SELECT %s FROM (FROM %s WHERE rowid < %s) AS a FULL JOIN (%s) AS b ON %s"
-                .formatted(String.join(", ", columns), cells, distinctCells, later, same));
+        return results("SELECT %s FROM %s AS a %s JOIN %s AS b ON %s"
+                .formatted(String.join(", ", columns), merged, join, later, same));
     }
 
     /** A query that has a row if the answer cannot be trusted; empty if it always can. */

@@ -17,7 +17,7 @@ sealed interface Cells permits TableCells, HeapCells {
     /** Adds the cells of the changes. Returns false, and is of no more use, if they do not fit. */
     boolean advance(EngineSession session, Changes changes);
 
-    /** The partial result, unless it is in doubt, or shows that the cells do not suit the query. */
+    /** The partial result, unless it is in doubt. */
     Optional<Partial> read(EngineSession session, PartialQuery query);
 
     /** About how much memory they take. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The groups that a query's {@code cut} leaves of those on the heap, and the rows that they make. */
 final class HeapAnswer {
     /** Two totals this close may be equal once the gateway has rounded them to {@code real}. */
-    private static final double TIE = 1e-6;
+    static final double TIE = 1e-6;
 
     private final PartialQuery query;
     private final CellSql sql;
@@ -93,15 +93,6 @@ final class HeapAnswer {
 
     private Additive totalOf(Leaders leaders) {
         return results.get(leaders.getColumn() - query.getOutputsCount());
-    }
-
-    /** More than the rows take once they are encoded, but for text that is mostly beyond Latin. */
-    long bytes() {
-        long bytes = 0;
-        for (Map.Entry<List<@Nullable Object>, Number[]> group : chosen) {
-            bytes += GroupTotals.bytesOf(group.getKey(), group.getValue());
-        }
-        return bytes;
     }
 
     RowBatch rows() {

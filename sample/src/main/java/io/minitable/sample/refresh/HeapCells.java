@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeapCells implements Cells {
     /** An answer is sent as one page, which takes about a sixth as much as its cells do. */
-    private static final long MAX_ANSWER_BYTES = 8 << 20;
+    private static final long MAX_BYTES = 8 << 20;
+
+    /** About as many as fit. More would also take longer to fetch into Java than to group in DuckDB. */
+    static final long MAX_CELLS = 40_000;
 
     /** Changes are listed instead of totalled if this many are expected, and unless there turn out to be the next. */
     private static final int FEW_ROWS = 500;
@@ -34,9 +37,7 @@ final class HeapCells implements Cells {
     private final WindowTotals cells;
     private final int groupCount;
     private final int signColumn;
-    private final long maxBytes;
     private long accountedBytes;
-    private boolean answerIsTooLarge;
 
     /** The signed rows that refreshes have added, and the time that those span, which tell how many to expect. */
     private long changedRows;
@@ -51,27 +52,21 @@ final class HeapCells implements Cells {
         this.cells = new WindowTotals(query.getWindow());
         this.groupCount = query.getOutputsCount();
         this.signColumn = groupCount + (query.hasWindow() ? 1 : 0);
-        this.maxBytes = isCut(query) ? owner.largestOnHeap() : Math.min(MAX_ANSWER_BYTES, owner.largestOnHeap());
-    }
-
-    private static boolean isCut(PartialQuery query) {
-        return query.getCutCase() != PartialQuery.CutCase.CUT_NOT_SET;
     }
 
     /** Finishing needs the rows in DuckDB, which is worth it only for a few of them. */
     @Override
     public boolean suit(PartialQuery query) {
-        return !answerIsTooLarge
-                && (query.getFinish().isEmpty() || isCut(query))
+        return (query.getFinish().isEmpty() || query.getCutCase() != PartialQuery.CutCase.CUT_NOT_SET)
                 && (!query.hasOnlyGroups()
                         || query.getOnlyGroups()
                                 .getTypesList()
                                 .equals(sql.resultTypes().subList(0, groupCount)));
     }
 
-    /** Adds all the rows of the shape. Returns false, and is of no more use, if they do not fit. */
-    boolean fill(EngineSession session, List<SignedPart> rows, Reach reach) {
-        boolean fits = addTotalled(session, rows, reach);
+    /** Adds the result of {@link HeapSql#totalled} for all rows. Returns false, and is of no more use, if it does not fit. */
+    boolean fill(EngineSession session, String totalled, Reach reach) {
+        boolean fits = addTotalled(session, totalled, reach);
         changedRows = 0;
         return fits;
     }
@@ -86,7 +81,7 @@ final class HeapCells implements Cells {
         Optional<List<@Nullable Object[]>> few = areFew ? list(session, changes.rows(), reach) : Optional.empty();
         return few.isPresent()
                 ? few.get().stream().allMatch(row -> add(row, reach))
-                : addTotalled(session, List.of(changes.rows()), reach);
+                : addTotalled(session, statements.totalled(List.of(changes.rows()), reach), reach);
     }
 
     private Optional<List<@Nullable Object[]>> list(EngineSession session, SignedPart changes, Reach reach) {
@@ -95,7 +90,7 @@ final class HeapCells implements Cells {
         try (ResultCursor rows = session.query(statements.listed(changes, reach))) {
             for (var row = rows.next(); row != null; row = rows.next()) {
                 listedBytes += GroupTotals.bytesOf(groupOf(row), totalsOf(row));
-                if (listed.size() == MAX_LISTED_ROWS || listedBytes > MAX_ANSWER_BYTES) {
+                if (listed.size() == MAX_LISTED_ROWS || listedBytes > MAX_BYTES) {
                     return Optional.empty();
                 }
                 listed.add(row);
@@ -104,8 +99,8 @@ final class HeapCells implements Cells {
         return Optional.of(listed);
     }
 
-    private boolean addTotalled(EngineSession session, List<SignedPart> parts, Reach reach) {
-        try (ResultCursor rows = session.query(statements.totalled(parts, reach))) {
+    private boolean addTotalled(EngineSession session, String totalled, Reach reach) {
+        try (ResultCursor rows = session.query(totalled)) {
             for (var row = rows.next(); row != null; row = rows.next()) {
                 if (!add(row, reach)) {
                     return false;
@@ -152,18 +147,17 @@ final class HeapCells implements Cells {
     private boolean fits() {
         long grownBytes = cells.bytes() - accountedBytes;
         accountedBytes += grownBytes;
-        return grownBytes == 0 || (owner.accountHeap(grownBytes) && accountedBytes <= maxBytes);
+        return grownBytes == 0 || (owner.accountHeap(grownBytes) && accountedBytes <= MAX_BYTES);
     }
 
     @Override
     public Optional<Partial> read(EngineSession session, PartialQuery query) {
         cells.moveTo(query.getWindow());
-        if (!sql.totals().doubts().isEmpty() && isInDoubt()) {
-            return Optional.empty();
-        }
-        var answer = new HeapAnswer(query, sql, cells.within());
-        answerIsTooLarge = !fits() || answer.bytes() > MAX_ANSWER_BYTES;
-        return answerIsTooLarge ? Optional.empty() : Optional.of(new Partial.Ready(answer.rows()));
+        // Whether they still fit is left to the next changes: a move only repeats groups that the edges have.
+        boolean _ = fits();
+        return !sql.totals().doubts().isEmpty() && isInDoubt()
+                ? Optional.empty()
+                : Optional.of(new Partial.Ready(new HeapAnswer(query, sql, cells.within()).rows()));
     }
 
     private boolean isInDoubt() {

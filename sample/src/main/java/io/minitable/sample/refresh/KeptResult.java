@@ -53,8 +53,7 @@ public final class KeptResult implements AutoCloseable {
                 if (kept.suit(query) && advance(session, kept, query.getWindow(), view, columns)) {
                     Optional<Partial> partial = kept.read(session, query);
                     // A scan clears the doubt about an extreme, but not that about a sum of doubles.
-                    if (partial.isPresent()
-                            || (kept.suit(query) && !planned.totals().hasExtremes())) {
+                    if (partial.isPresent() || !planned.totals().hasExtremes()) {
                         return partial.map(found -> new Answer(found, true));
                     }
                 }
@@ -89,24 +88,45 @@ public final class KeptResult implements AutoCloseable {
         givenUp = false;
         keep(null);
         var heap = new HeapCells(owner, planned, query);
-        if (!outgrewTheHeap && planned.isPlain() && heap.suit(query) && owner.hasHeapRoom()) {
-            keep(heap);
-            session.begin();
-            try {
-                if (heap.fill(session, view.signedParts(columns), reach)) {
-                    return heap;
-                }
-            } finally {
-                session.rollBack();
-            }
-            outgrewTheHeap = true;
-            keep(null);
+        if (outgrewTheHeap || !planned.isPlain() || !heap.suit(query) || !owner.hasHeapRoom()) {
+            return inTable(session, planned, planned.cellsOf(allRows(planned, view, columns), reach));
         }
-        // An extreme would be in doubt from the start if its cells began with rows taken away.
-        String rows = planned.totals().hasExtremes()
-                ? "(SELECT 1::BIGINT AS _sign, " + columns + " FROM " + view.liveRows(columns) + ")"
-                : view.signedRows(columns);
-        var table = new TableCells(owner, planned, session, planned.cellsOf(SignedPart.of(rows), reach));
+        String totalled = new HeapSql(query, planned.totals()).totalled(view.signedParts(columns), reach);
+        if (view.storedRows() <= owner.unstagedRows()) {
+            return fill(session, heap, totalled)
+                    ? heap
+                    : inTable(session, planned, planned.cellsOfTotalled("(" + totalled + ")"));
+        }
+        // Where a second scan would be dear, the cells wait in a temporary table until it is known whether they fit.
+        session.inTransaction(() -> session.execute("CREATE OR REPLACE TEMP TABLE staged AS " + totalled));
+        boolean areFew = session.queryAll("FROM staged LIMIT 1 OFFSET " + HeapCells.MAX_CELLS)
+                .isEmpty();
+        return areFew && fill(session, heap, "FROM staged")
+                ? heap
+                : inTable(session, planned, planned.cellsOfTotalled("staged"));
+    }
+
+    /** An extreme would be in doubt from the start if its cells began with rows taken away. */
+    private static SignedPart allRows(CellSql planned, ShardView view, String columns) {
+        return SignedPart.of(
+                planned.totals().hasExtremes()
+                        ? "(SELECT 1::BIGINT AS _sign, " + columns + " FROM " + view.liveRows(columns) + ")"
+                        : view.signedRows(columns));
+    }
+
+    private boolean fill(EngineSession session, HeapCells heap, String totalled) {
+        keep(heap);
+        session.begin();
+        try {
+            return heap.fill(session, totalled, reach);
+        } finally {
+            session.rollBack();
+        }
+    }
+
+    private Cells inTable(EngineSession session, CellSql planned, String select) {
+        keep(null);
+        var table = new TableCells(owner, planned, session, select);
         keep(table);
         return table;
     }

@@ -36,6 +36,7 @@ public final class KeptResults {
     private static final double GOLDEN_RATIO = 0.618034;
 
     private final long budgetBytes;
+    private final long unstagedRows;
     private final ListMultimap<Shape, KeptResult> results = ArrayListMultimap.create();
     private final Queue<TableName> garbage = new ConcurrentLinkedQueue<>();
     private final AtomicLong usedBytes = new AtomicLong();
@@ -58,8 +59,13 @@ public final class KeptResults {
         }
     }
 
-    /** With a budget of 0 nothing is kept. */
-    public KeptResults(long budgetBytes, MeterRegistry meters) {
+    /**
+     * With a budget of 0 nothing is kept.
+     *
+     * @param unstagedRows the most rows that are scanned straight into the heap, at the risk of a second scan
+     */
+    public KeptResults(long budgetBytes, long unstagedRows, MeterRegistry meters) {
+        this.unstagedRows = unstagedRows;
         this.budgetBytes = budgetBytes;
         this.compactions = Counter.builder("minitable.sample.reuse.compactions")
                 .description("Times that a kept result was rewritten in fewer rows")
@@ -134,6 +140,10 @@ public final class KeptResults {
         return Math.min(MAX_SPARE_CELLS, budgetBytes / TableCells.EMPTY_BYTES);
     }
 
+    long unstagedRows() {
+        return unstagedRows;
+    }
+
     void countCompaction() {
         compactions.increment();
     }
@@ -149,11 +159,6 @@ public final class KeptResults {
     /** Whether new shapes may go to the heap. The rest of its budget is for the old ones to grow into. */
     boolean hasHeapRoom() {
         return heapBytes.get() < heapBudgetBytes * 3 / 4;
-    }
-
-    /** The most that one shape may take of the heap. */
-    long largestOnHeap() {
-        return Math.min(heapBudgetBytes, budgetBytes) / BUDGET_TO_LARGEST;
     }
 
     /** Counts a change in the heap that cells take, and returns whether they are within its budget. */

@@ -70,8 +70,16 @@ final class TableCells implements Cells {
         }
         return Optional.of(new Partial.Pending(
                 !query.hasWindow() && compactCount > owner.spareCells()
-                        ? sql.answerByJoin(cells, compactCount)
+                        ? answerByJoin(session, query)
                         : sql.answer(cells, query.getWindow())));
+    }
+
+    private String answerByJoin(EngineSession session, PartialQuery query) {
+        String merged = "(FROM " + table + " WHERE rowid < " + compactCount + ")";
+        String later = sql.byGroup("(FROM " + table + " WHERE rowid >= " + compactCount + ")");
+        return Contenders.among(session, query, sql.totals(), merged, later)
+                .map(contending -> sql.answerByJoin("(FROM " + merged + " WHERE " + contending + ")", "LEFT", later))
+                .orElseGet(() -> sql.answerByJoin(merged, "FULL", later));
     }
 
     @Override

@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialAggregate.Function;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,8 @@ final class Totals {
     static final String ROWS = "t0";
 
     private static final Pattern COLUMN = Pattern.compile("c\\d+");
-    private static final double LIMB = Math.scalb(1.0, 62);
+    private static final int LIMB_BITS = 62;
+    private static final double LIMB = Math.scalb(1.0, LIMB_BITS);
     private static final double SMALLEST_IN_LIMBS = Math.scalb(1.0, -72);
 
     /**
@@ -37,9 +40,18 @@ final class Totals {
                     switch (function) {
                         case COUNT ->
                             input.equals("*") ? "_sign" : "CASE WHEN " + input + " IS NULL THEN 0 ELSE _sign END";
-                        case SUM -> "CASE WHEN _sign > 0 THEN " + input + " ELSE -" + input + " END";
+                        case SUM -> signed(input);
                         default -> "CASE WHEN _sign " + (ofRemoved ? "<" : ">") + " 0 THEN " + input + " END";
                     });
+        }
+
+        /** Combines counts or sums that each have a {@code _sign}. */
+        String ofSignedCells(String totals) {
+            return ofCells(signed(totals));
+        }
+
+        private static String signed(String value) {
+            return "CASE WHEN _sign > 0 THEN " + value + " ELSE -" + value + " END";
         }
 
         /** Combines many totals. */
@@ -67,6 +79,9 @@ final class Totals {
         }
     }
 
+    /** The positions of the total that is an aggregate's value, and of the count at whose zero that value is NULL. */
+    record Stored(int total, int present) {}
+
     private record Count(int count) implements Additive {
         @Override
         public Number of(Number[] totals) {
@@ -84,10 +99,14 @@ final class Totals {
     private record FloatSum(int present, int fitting, int high, int middle, int low) implements Additive {
         @Override
         public @Nullable Number of(Number[] totals) {
-            return totals[present].longValue() == 0
-                    ? null
-                    : totals[high].doubleValue()
-                            + (totals[middle].doubleValue() + totals[low].doubleValue() / LIMB) / LIMB;
+            if (totals[present].longValue() == 0) {
+                return null;
+            }
+            BigInteger sum = BigInteger.ZERO;
+            for (int limb : List.of(high, middle, low)) {
+                sum = sum.shiftLeft(LIMB_BITS).add(totals[limb] instanceof BigInteger part ? part : BigInteger.ZERO);
+            }
+            return Math.scalb(sum.doubleValue(), -2 * LIMB_BITS);
         }
 
         @Override
@@ -97,6 +116,9 @@ final class Totals {
     }
 
     private final Map<String, String> arguments = new LinkedHashMap<>();
+    /** In a step of their own, since DuckDB would compute a CASE among the arguments again for each use. */
+    private final Map<String, String> limbs = new LinkedHashMap<>();
+
     private final List<Total> totals = new ArrayList<>();
     private final List<String> results = new ArrayList<>();
     private final List<Additive> additives = new ArrayList<>();
@@ -168,14 +190,16 @@ final class Totals {
                 .formatted(value, SMALLEST_IN_LIMBS, LIMB));
         int fitting = count(rest);
         doubts.add(name(fitting) + " <> " + name(present));
-        int[] limbs = new int[3];
-        for (int i = 0; i < limbs.length; i++) {
-            String limb = input(rest + "::BIGINT");
-            limbs[i] = add(new Total(Function.SUM, limb, "HUGEINT", false));
-            rest = "((" + rest + " - " + limb + ") * " + LIMB + ")";
+        int[] sums = new int[3];
+        for (int i = 0; i < sums.length; i++) {
+            // Not rounded, which would give limbs of either sign, and DuckDB adds those a quarter more slowly.
+            String whole = i < sums.length - 1 ? "trunc(" + rest + ")" : rest;
+            String limb = limbs.computeIfAbsent(whole + "::BIGINT", _ -> "l" + limbs.size());
+            sums[i] = add(new Total(Function.SUM, limb, "HUGEINT", false));
+            rest = "((" + rest + " - " + whole + ") * " + LIMB + ")";
         }
-        additives.add(new FloatSum(present, fitting, limbs[0], limbs[1], limbs[2]));
-        return "%s + (%s + %s / %s) / %s".formatted(name(limbs[0]), name(limbs[1]), name(limbs[2]), LIMB, LIMB);
+        additives.add(new FloatSum(present, fitting, sums[0], sums[1], sums[2]));
+        return "%s + (%s + %s / %s) / %s".formatted(name(sums[0]), name(sums[1]), name(sums[2]), LIMB, LIMB);
     }
 
     /** The extreme of the rows added is the answer, unless a row as extreme was taken away. */
@@ -196,10 +220,14 @@ final class Totals {
 
     /** Adds the totals' inputs to the rows of a FROM clause. */
     String withArguments(String from) {
-        return arguments.isEmpty()
+        return with(limbs, with(arguments, from));
+    }
+
+    private static String with(Map<String, String> names, String from) {
+        return names.isEmpty()
                 ? from
-                : arguments.entrySet().stream()
-                        .map(argument -> argument.getKey() + " AS " + argument.getValue())
+                : names.entrySet().stream()
+                        .map(named -> named.getKey() + " AS " + named.getValue())
                         .collect(joining(", ", "FROM (SELECT *, ", " " + from + ")"));
     }
 
@@ -215,6 +243,15 @@ final class Totals {
     /** Those of the aggregates that are counts, or sums of numbers. */
     List<Additive> additives() {
         return additives;
+    }
+
+    /** Where an aggregate stands, if it is a count or an exact sum among only counts and sums. A count is never NULL. */
+    Optional<Stored> stored(int aggregate) {
+        return switch (additives.size() == results.size() ? additives.get(aggregate) : null) {
+            case Count(int count) -> Optional.of(new Stored(count, 0));
+            case ExactSum(int present, int sum) -> Optional.of(new Stored(sum, present));
+            case null, default -> Optional.empty();
+        };
     }
 
     /** Conditions on a group's totals, under any of which its results cannot be trusted. */

@@ -171,6 +171,11 @@ public final class ShardView implements AutoCloseable {
         return bands.getFirst().base().toString();
     }
 
+    /** About how many rows a scan reads, if it cannot skip any. */
+    public long storedRows() {
+        return bands.stream().mapToLong(Band::rowCount).sum();
+    }
+
     public long at() {
         return scope.at();
     }

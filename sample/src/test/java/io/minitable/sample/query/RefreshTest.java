@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.KeyRange;
 import io.minitable.engine.EngineSession;
+import io.minitable.engine.RowBatches;
 import io.minitable.protocol.PartialAggregate.Function;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.TimeWindow;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefreshTest {
     private static final String KEPT_BYTES = "minitable.sample.reuse.bytes";
@@ -105,7 +108,7 @@ class RefreshTest {
     @Test
     void everyPanelIsRefreshedExactlyThroughTricklesAndFloods() {
         var random = new Random(2);
-        replica.kept = new KeptResults(64 << 20, new SimpleMeterRegistry());
+        replica.kept = new KeptResults(64 << 20, TestReplica.UNSTAGED_ROWS, new SimpleMeterRegistry());
         source.longestPause = SECOND / 100;
 
         for (int requests : List.of(0, 2, 900, 900, 1, 900)) {
@@ -118,26 +121,53 @@ class RefreshTest {
         assertThat(replica.refreshes).hasValueGreaterThan(3 * Panels.COUNT);
     }
 
-    @Test
-    void aShapeWhoseAnswerIsTooLargeForOnePageMovesToATable() {
-        PartialQuery wide = Panels.grouped("c1 || repeat('x', 100000)")
-                .addAggregates(aggregate(Function.COUNT, ""))
-                .build();
-        PartialQuery fewOfThem = wide.toBuilder()
-                .setLeaders(Panels.leaders(1, 3))
-                .setFinish("SELECT p1 FROM partial")
-                .build();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void cellsThatAreTooLargeForTheHeapFromTheStartGoToATable(int unstagedRows) {
+        long first = source.now();
+        PartialQuery.Builder wide = window(first - 300 * SECOND, first).toBuilder()
+                .setOutputs(0, "c1 || repeat('x', 100000)")
+                .addAggregates(aggregate(Function.SUM, "c2 / 7e0"))
+                .setOnlyGroups(RowBatches.of(
+                        List.of("VARCHAR"),
+                        IntStream.range(0, 8)
+                                .mapToObj(i -> new Object[] {"例.00" + i + "/" + "x".repeat(100_000)})
+                                .toList()));
         var meters = new SimpleMeterRegistry();
-        replica.kept = new KeptResults(1 << 30, meters);
-        refreshes(fewOfThem, source.now());
-        assertThat(refreshes(fewOfThem, replica.churn(1))).isTrue();
-        assertThat(meters.get(HEAP_BYTES).gauge().value()).isGreaterThan(8 << 20);
+        replica.kept = new KeptResults(1 << 30, unstagedRows, meters);
 
-        assertThat(refreshes(wide, replica.churn(1))).isFalse();
-
-        assertThat(refreshes(wide, replica.churn(1))).isTrue();
-        assertThat(refreshes(fewOfThem, replica.churn(1))).isTrue();
+        assertThat(refreshes(wide.build(), replica.churn(10))).isFalse();
+        wide.getWindowBuilder().setFromMicros(first - 250 * SECOND).setToMicros(first + 50 * SECOND);
+        assertThat(refreshes(wide.build(), replica.churn(10))).isTrue();
         assertThat(meters.get(HEAP_BYTES).gauge().value()).isZero();
+    }
+
+    /** The groups are of floats, which keeps them off the heap. Their totals are far apart, as a top list's are. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "c1[3:5]::INT * 50 + coalesce(c2, 0) % 200",
+                "(c1[3:5]::INT * 50)::DECIMAL(8, 2) + c5",
+                "CASE WHEN c2 > 990 THEN 7000 ELSE c1[3:5]::INT * 50 END",
+                "c1[3:5]::INT - 200"
+            })
+    void theLeadersOfATableAreThoseOfAllItsGroups(String value) {
+        var random = new Random(3);
+        PartialQuery.Builder top = Panels.grouped("(c1[3:5]::INT // 2)::FLOAT")
+                .addAggregates(aggregate(Function.SUM, value))
+                .addAggregates(aggregate(Function.COUNT, ""));
+
+        for (int round = 0; round < 60; round++) {
+            int column = 1 + round % 3 / 2;
+            int count = 1 + random.nextInt(8);
+            if (random.nextBoolean()) {
+                top.setLeaders(Panels.leaders(column, count)).setFinish("SELECT p" + column + ", #4 FROM partial");
+            } else {
+                top.setFinishNeeds(Panels.leaders(column, count))
+                        .setFinish("FROM partial ORDER BY p" + column + " DESC, p0 LIMIT " + count);
+            }
+            assertThat(refreshes(top.build(), replica.churn(1))).isEqualTo(round > 0);
+        }
     }
 
     @Test
@@ -145,7 +175,7 @@ class RefreshTest {
         PartialQuery longOnceRewritten = Panels.grouped(
                         "c1 || repeat('x', CASE WHEN _commit_ts > " + source.now() + " THEN 100000 ELSE 0 END)")
                 .build();
-        replica.kept = new KeptResults(64 << 20, new SimpleMeterRegistry());
+        replica.kept = new KeptResults(64 << 20, TestReplica.UNSTAGED_ROWS, new SimpleMeterRegistry());
         refreshes(longOnceRewritten, source.now());
 
         assertThat(refreshes(longOnceRewritten, replica.churn(100))).isFalse();

@@ -43,6 +43,9 @@ final class TestReplica implements AutoCloseable {
     /** Small, so that results are compacted often. */
     static final int REUSE_BYTES = 1 << 20;
 
+    /** More than the small sample has, and fewer than the large one. */
+    static final int UNSTAGED_ROWS = 50;
+
     static final Rate SMALL = Rate.parse("30%");
     static final Rate LARGE = Rate.parse("90%");
     static final List<HashBand> BANDS = List.of(SMALL.hashes(), new HashBand(SMALL.lastHash() + 1, LARGE.lastHash()));
@@ -68,7 +71,7 @@ final class TestReplica implements AutoCloseable {
         this.source = source;
         process = world.start("sample", new Settings(settings));
         storage = new DuckDbStorage(process, folder);
-        kept = new KeptResults(REUSE_BYTES, process.meters());
+        kept = new KeptResults(REUSE_BYTES, UNSTAGED_ROWS, process.meters());
         shard = storage.open(SHARD_ID, source.schema());
         IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));
     }
