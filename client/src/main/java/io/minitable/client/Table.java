@@ -103,8 +103,10 @@ public final class Table {
 
     /**
      * Applies the writes one after another, with rising timestamps. Neighbours in the list that share a tablet share a
-     * request. Those behind one that fails are not applied, and fail with it. Cancelling a write that has not been sent
-     * cancels those behind it too.
+     * request. Each counts as given only when its turn comes, so a later call may write its key first.
+     *
+     * <p>Those behind one that fails, fail with it, and are applied only if it was, which 40003 leaves open. Cancelling a
+     * write whose turn has not come cancels those behind it too.
      */
     public List<CompletableFuture<WriteResult>> writeInOrder(List<Write> writes) {
         return session.writeChain(writes, WriteRequest.Order.RISING);

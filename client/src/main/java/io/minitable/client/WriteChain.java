@@ -64,7 +64,7 @@ final class WriteChain {
         int count = 0;
         for (int bytes = 0; count < maxWrites && bytes < maxBytes && taken + count < writes.size(); count++) {
             Write next = writes.get(taken + count);
-            if (!keys.test(next.key())) {
+            if (!keys.test(next.key()) || results.get(taken + count).isCancelled()) {
                 break;
             }
             bytes += next.bytes();

@@ -239,6 +239,17 @@ class WriteQueuesTest {
     }
 
     @Test
+    void writesThatWereCancelledWhileTheirListWaitedForRoomStayUnsent() {
+        for (int i = 0; i < RequestWindow.MAX_REQUESTS; i++) {
+            var _ = write("a" + i);
+        }
+        untilMiss("ax", "ay", "az").forEach(result -> result.cancel(false));
+        commit(0);
+
+        assertThat(arrivals).flatMap(Arrival::keys).doesNotContain("ay", "az");
+    }
+
+    @Test
     void aBusyClientSendsToManyTabletsOfAServerAtOneInstant() {
         Set<Long> instants = new HashSet<>();
         world.network().observe(packet -> {

@@ -15,7 +15,7 @@ import java.util.List;
 
 /** A throwaway PostgreSQL on loopback, from {@code .ci/install-postgres}. */
 final class Postgres implements AutoCloseable {
-    private static final Path PROGRAMS = TestCluster.ROOT.resolve(".tools/postgres/bin");
+    static final Path PROGRAMS = TestCluster.ROOT.resolve(".tools/postgres/bin");
 
     private final Path folder;
     private final PostgresServer server;

@@ -1,15 +1,13 @@
 package io.minitable.cli.load;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,10 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a JSON Lines file: a sequence of objects, which may also stand in one array. */
 final class JsonRows implements RowSource {
-    private static final ObjectMapper JSON = JsonMapper.builder()
+    private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
     private final FileOptions options;
@@ -95,8 +91,14 @@ final class JsonRows implements RowSource {
         if (token == JsonToken.VALUE_NULL) {
             return Optional.empty();
         }
-        return Optional.of(
-                token.isStructStart() ? parser.<JsonNode>readValueAsTree().toString() : parser.getText());
+        if (!token.isStructStart()) {
+            return Optional.of(parser.getText());
+        }
+        var nested = new StringWriter();
+        try (JsonGenerator out = JSON.createGenerator(nested)) {
+            out.copyCurrentStructureExact(parser);
+        }
+        return Optional.of(nested.toString());
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.minitable.client.Write;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;

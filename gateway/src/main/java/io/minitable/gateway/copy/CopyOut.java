@@ -2,6 +2,7 @@ package io.minitable.gateway.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Queries;
 import io.minitable.gateway.statement.Result;

@@ -1,6 +1,7 @@
 package io.minitable.gateway.session;
 
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.wire.Formats;
 import io.minitable.gateway.wire.Frame;
@@ -187,14 +188,18 @@ final class Conversation {
 
     private void sendRows(Portal portal, List<Table.Field> columns, long maxRows) {
         ZoneId zone = session.settings().zone();
+        InParallel<@Nullable Object[], byte[][]> rows =
+                new InParallel<>(row -> portal.formats().encode(columns, row, zone), output::dataRow);
         for (long sent = 0; sent < maxRows; sent++) {
             @Nullable Object[] row = portal.next();
             if (row == null) {
+                rows.finish();
                 output.commandComplete(portal.tag(sent));
                 return;
             }
-            output.dataRow(portal.formats().encode(columns, row, zone));
+            rows.add(row, InParallel.sizeBytes(row));
         }
+        rows.finish();
         output.signal(Output.Signal.PORTAL_SUSPENDED);
     }
 }

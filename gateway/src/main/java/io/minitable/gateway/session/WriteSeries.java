@@ -65,6 +65,15 @@ final class WriteSeries {
         }
     }
 
+    private void answer(int member, String tag) {
+        try {
+            members.get(member).onDone.accept(tag);
+        } catch (RuntimeException failure) {
+            writes.subList(member + 1, writes.size()).forEach(LoneWrite::markPerhapsWritten);
+            throw failure;
+        }
+    }
+
     private int send() {
         List<CompletableFuture<WriteResult>> outcomes = LoneWrite.sendInOrder(writes);
         try {
@@ -73,7 +82,7 @@ final class WriteSeries {
                 if (tag.isEmpty()) {
                     return i;
                 }
-                members.get(i).onDone.accept(tag.get());
+                answer(i, tag.get());
             }
             return writes.size();
         } finally {

@@ -41,6 +41,11 @@ public final class LoneWrite {
         return table.id() == other.table.id() && failsOnMiss == other.failsOnMiss;
     }
 
+    /** For when the session fails before it learns the outcome: its error must not say that nothing was written. */
+    public void markPerhapsWritten() {
+        context.markWritten();
+    }
+
     public int sizeBytes() {
         return change.sizeBytes();
     }

@@ -45,8 +45,9 @@ public final class NewRows implements AutoCloseable {
         spool.add(change);
     }
 
-    /** Returns the number of rows. */
+    /** Writes the rows in any order, and returns their number. */
     public long write() {
+        spool.interleave();
         return write(change -> {});
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a statement's changes to the tablets, and keeps exact account of what was written. */
 final class Sender {
-    private static final int BATCHES_IN_FLIGHT = 3;
+    static final int BATCHES_IN_FLIGHT = 3;
     private static final int MAX_ROUNDS = 1000;
     private static final long MAX_PAUSE_NANOS = 20_000_000;
 

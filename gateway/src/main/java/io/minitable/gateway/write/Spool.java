@@ -18,20 +18,22 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Changes that are all added first and then taken in batches, in order. Beyond one batch they wait on disk. */
+/** Changes that are all added first and then taken in batches, in order unless they are interleaved. Beyond one batch they wait on disk. */
 final class Spool implements AutoCloseable {
     static final int BATCH_ROWS = 4096;
 
     private static final int BATCH_BYTES = 2 << 20;
     private static final int BUFFER_BYTES = 64 << 10;
 
+    /** Where a batch lies in the file. */
+    private record Spilled(long position, int changes) {}
+
     private final SpoolSpace space;
-    private final Deque<Integer> spilledBatchSizes = new ArrayDeque<>();
+    private final Deque<Spilled> spilled = new ArrayDeque<>();
     private List<Change> newest = new ArrayList<>();
     private int newestBytes;
     private long reservedBytes;
     private @Nullable FileChannel file;
-    private @Nullable CodedInputStream reader;
 
     Spool(SpoolSpace space) {
         this.space = space;
@@ -45,10 +47,25 @@ final class Spool implements AutoCloseable {
         newestBytes += change.sizeBytes();
     }
 
+    /**
+     * Makes the batches come in turn from a few evenly spaced places. Changes in key order would otherwise keep one tablet
+     * busy at a time. Only for changes of distinct keys, whose order nobody relies on.
+     */
+    void interleave() {
+        List<Spilled> inOrder = List.copyOf(spilled);
+        int stride = Math.ceilDiv(inOrder.size(), Sender.BATCHES_IN_FLIGHT);
+        spilled.clear();
+        for (int first = 0; first < stride; first++) {
+            for (int i = first; i < inOrder.size(); i += stride) {
+                spilled.add(inOrder.get(i));
+            }
+        }
+    }
+
     /** Empty once all have been taken. */
     List<Change> takeBatch() {
-        if (!spilledBatchSizes.isEmpty()) {
-            return readBatch(spilledBatchSizes.remove());
+        if (!spilled.isEmpty()) {
+            return readBatch(spilled.remove());
         }
         List<Change> batch = newest;
         newest = List.of();
@@ -62,6 +79,7 @@ final class Spool implements AutoCloseable {
             if (file == null) {
                 file = space.newFile();
             }
+            spilled.add(new Spilled(file.position(), newest.size()));
             CodedOutputStream out = CodedOutputStream.newInstance(Channels.newOutputStream(file), BUFFER_BYTES);
             for (Change change : newest) {
                 out.writeEnumNoTag(change.write().kind().getNumber());
@@ -76,20 +94,16 @@ final class Spool implements AutoCloseable {
         } catch (IOException failure) {
             throw diskFailure(failure);
         }
-        spilledBatchSizes.add(newest.size());
         newest = new ArrayList<>();
         newestBytes = 0;
     }
 
-    private List<Change> readBatch(int size) {
+    private List<Change> readBatch(Spilled place) {
         try {
-            if (reader == null) {
-                reader = CodedInputStream.newInstance(
-                        Channels.newInputStream(requireNonNull(file).position(0)), BUFFER_BYTES);
-            }
-            reader.resetSizeCounter();
-            List<Change> batch = new ArrayList<>(size);
-            for (int i = 0; i < size; i++) {
+            CodedInputStream reader = CodedInputStream.newInstance(
+                    Channels.newInputStream(requireNonNull(file).position(place.position)), BUFFER_BYTES);
+            List<Change> batch = new ArrayList<>(place.changes);
+            for (int i = 0; i < place.changes; i++) {
                 Write write = new Write(
                         Mutation.Kind.forNumber(reader.readEnum()),
                         Key.wrap(reader.readByteArray()),

@@ -112,6 +112,7 @@ public final class Writes {
         try (Spool changes = new Spool(context.services().spools())) {
             if (!picked.isPoints()) {
                 fromRows.scan(changes::add);
+                changes.interleave();
                 return send(changes, fromRows);
             }
             Optional<Function<Key, Change>> blind = withoutReading(picked, assignments, fromRows);

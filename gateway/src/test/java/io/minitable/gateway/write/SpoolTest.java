@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
@@ -34,6 +35,24 @@ class SpoolTest {
                     .isEqualTo(changes);
         }
         assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void interleavedBatchesComeFromFarApartAndLoseNothing() {
+        List<Change> changes = IntStream.range(0, 7 * Spool.BATCH_ROWS + 5)
+                .mapToObj(SpoolTest::change)
+                .toList();
+        List<List<Change>> batches = Lists.partition(changes, Spool.BATCH_ROWS);
+        try (Spool spool = new Spool(new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry()))) {
+            changes.forEach(spool::add);
+
+            spool.interleave();
+
+            assertThat(Stream.generate(spool::takeBatch)
+                            .takeWhile(batch -> !batch.isEmpty())
+                            .map(batches::indexOf))
+                    .containsExactly(0, 3, 6, 1, 4, 2, 5, 7);
+        }
     }
 
     @Test

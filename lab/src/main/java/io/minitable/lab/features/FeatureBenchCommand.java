@@ -7,6 +7,7 @@ import io.minitable.node.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -45,7 +46,7 @@ public final class FeatureBenchCommand implements Callable<Integer> {
     @Option(names = "--calls", description = "Single writes in a trial. The other small operations are in proportion.")
     private int calls = 1_000;
 
-    @Option(names = "--warm-up-rounds", description = "Checked, but not timed.")
+    @Option(names = "--warm-up-rounds", description = "Checked, but not timed, unless one operation takes seconds.")
     private int warmUpRounds = 2;
 
     @Option(names = "--rounds")
@@ -69,7 +70,7 @@ public final class FeatureBenchCommand implements Callable<Integer> {
         LocalCluster cluster = LocalCluster.define(dir.resolve("minitable"), new Layout(basePort, 3, 2, Map.of()));
         List<String> parallel = List.of("max_parallel_workers_per_gather = 8");
         Path servers = dir.resolve("servers");
-        var postgres = new ReplicatedPostgres(postgresPrograms, servers, servers, basePort + 100, rows, parallel);
+        var postgres = new ReplicatedPostgres(postgresPrograms, servers, servers, basePort + 90, rows, parallel);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster, postgres)));
         cluster.start();
         postgres.start();
@@ -82,17 +83,28 @@ public final class FeatureBenchCommand implements Callable<Integer> {
     private void measure(Stage stage) throws Exception {
         OrderFiles large = OrderFiles.write(dir.resolve("large"), stage.orders(), rows);
         OrderFiles small = OrderFiles.write(dir.resolve("small"), stage.orders(), SMALL_ROWS);
-        for (Side side : Side.values()) {
+        Side.inParallel(EnumSet.allOf(Side.class), side -> {
             stage.create(side, Features.ORDERS);
             try (Shop shop = stage.open(side, Features.ORDERS)) {
                 shop.load(large);
             }
-        }
+        });
         stage.execute(Side.POSTGRES, "VACUUM ANALYZE");
         System.out.println(Contest.HEADER);
-        for (Feature feature : new Features(stage, large, small, calls).all()) {
-            if (only.matcher(feature.name()).find()) {
-                System.out.println(new Contest(stage, feature).run(warmUpRounds, rounds));
+        List<Feature> features = new Features(stage, large, small, calls)
+                .all().stream()
+                        .filter(feature -> only.matcher(feature.name()).find())
+                        .toList();
+        for (int i = 0; i < features.size(); i++) {
+            Contest contest = new Contest(stage, features.get(i));
+            System.out.println(contest.run(warmUpRounds, rounds));
+            // The next feature builds on the orders, so one check will do for both.
+            String changed = features.get(i).changedTable();
+            boolean goesOn = changed.equals(Features.ORDERS)
+                    && i + 1 < features.size()
+                    && features.get(i + 1).changedTable().equals(changed);
+            if (!changed.isEmpty() && !goesOn) {
+                contest.checkRows();
             }
         }
     }

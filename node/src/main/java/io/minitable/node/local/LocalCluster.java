@@ -1,8 +1,6 @@
 package io.minitable.node.local;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.minitable.core.DurableFiles;
 import io.minitable.core.SqlState;
 import io.minitable.node.RoleName;
 import java.io.IOException;
@@ -17,8 +15,7 @@ import java.util.function.BooleanSupplier;
 
 /** Starts, finds and stops the processes of a cluster whose files are in one folder. */
 public final class LocalCluster {
-    private static final String LAYOUT_FILE = "cluster.json";
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String LAYOUT_FILE = "cluster.properties";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
@@ -35,15 +32,13 @@ public final class LocalCluster {
     /** Records the layout in the folder, in place of any that it had. Nothing is started. */
     public static LocalCluster define(Path dir, Layout layout) throws IOException {
         Files.createDirectories(dir);
-        DurableFiles.replace(dir.resolve(LAYOUT_FILE), JSON.writeValueAsBytes(layout));
+        LayoutFile.write(dir.resolve(LAYOUT_FILE), layout);
         return new LocalCluster(dir, layout);
     }
 
     public static Optional<LocalCluster> find(Path dir) throws IOException {
         Path file = dir.resolve(LAYOUT_FILE);
-        return Files.exists(file)
-                ? Optional.of(new LocalCluster(dir, JSON.readValue(file.toFile(), Layout.class)))
-                : Optional.empty();
+        return Files.exists(file) ? Optional.of(new LocalCluster(dir, LayoutFile.read(file))) : Optional.empty();
     }
 
     public static LocalCluster open(Path dir) throws IOException {

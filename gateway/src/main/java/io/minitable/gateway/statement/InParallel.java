@@ -1,4 +1,4 @@
-package io.minitable.gateway.copy;
+package io.minitable.gateway.statement;
 
 import io.minitable.core.MinitableException;
 import java.util.ArrayDeque;
@@ -11,10 +11,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts a COPY's rows on other cores, a few batches at a time. The sink gets the results on the caller's thread, in
+ * Converts rows on other cores, a few batches at a time. The sink gets the results on the caller's thread, in
  * order, and a failure is thrown when the sink has all the rows before it: just as if one thread did everything.
  */
-final class InParallel<T, R> {
+public final class InParallel<T, R> {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
@@ -29,13 +29,13 @@ final class InParallel<T, R> {
     private List<T> batch = new ArrayList<>();
     private long batchBytes;
 
-    InParallel(Function<T, R> converter, Consumer<R> sink) {
+    public InParallel(Function<T, R> converter, Consumer<R> sink) {
         this.converter = converter;
         this.sink = sink;
     }
 
     /** Roughly what the values take in memory. */
-    static long sizeBytes(@Nullable Object[] values) {
+    public static long sizeBytes(@Nullable Object[] values) {
         long bytes = 0;
         for (Object value : values) {
             bytes += VALUE_OVERHEAD_BYTES
@@ -49,7 +49,7 @@ final class InParallel<T, R> {
         return bytes;
     }
 
-    void add(T row, long sizeBytes) {
+    public void add(T row, long sizeBytes) {
         batch.add(row);
         batchBytes += sizeBytes + VALUE_OVERHEAD_BYTES;
         if (batchBytes >= BATCH_BYTES) {
@@ -63,8 +63,8 @@ final class InParallel<T, R> {
         }
     }
 
-    /** The last batch is converted here, so a small COPY meets no other thread. */
-    void finish() {
+    /** The last batch is converted here, so a small statement meets no other thread. */
+    public void finish() {
         Converted<R> last = convert(batch);
         while (!inFlight.isEmpty()) {
             deliver(inFlight.remove().join());

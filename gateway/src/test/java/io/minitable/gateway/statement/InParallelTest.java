@@ -1,8 +1,9 @@
-package io.minitable.gateway.copy;
+package io.minitable.gateway.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ class InParallelTest {
         InParallel<Integer, Integer> converter = new InParallel<>(
                 row -> {
                     if (row >= firstBad) {
-                        throw CopyOptions.BAD_FORMAT.error("row " + row);
+                        throw SqlState.INVALID_PARAMETER_VALUE.error("row " + row);
                     }
                     return row;
                 },
