@@ -25,14 +25,26 @@ public final class Settings {
     private static final Map<String, Boolean> FLAGS = Map.of("on", true, "true", true, "off", false, "false", false);
 
     private final Map<String, String> values;
-    private final Set<String> namesRead = ConcurrentHashMap.newKeySet();
+    private final Set<String> namesRead;
+    private final boolean takesZero;
 
     public Settings(Map<String, String> values) {
-        this.values = Map.copyOf(values);
+        this(Map.copyOf(values), ConcurrentHashMap.newKeySet(), false);
+    }
+
+    private Settings(Map<String, String> values, Set<String> namesRead, boolean takesZero) {
+        this.values = values;
+        this.namesRead = namesRead;
+        this.takesZero = takesZero;
     }
 
     public static Settings defaults() {
         return new Settings(Map.of());
+    }
+
+    /** For a quantity of which none makes sense, such as a delay. A period, pace or capacity of zero would stall the node. */
+    public Settings orZero() {
+        return new Settings(values, namesRead, true);
     }
 
     public String text(String name, String fallback) {
@@ -40,7 +52,7 @@ public final class Settings {
     }
 
     public int count(String name, int fallback) {
-        return read(name, fallback, "a whole number", text -> Math.toIntExact(quantity(text, Map.of("", 1L))));
+        return read(name, fallback, "a whole number", text -> Math.toIntExact(quantity(name, text, Map.of("", 1L))));
     }
 
     public boolean flag(String name, boolean fallback) {
@@ -48,7 +60,7 @@ public final class Settings {
     }
 
     public long bytes(String name, long fallback) {
-        return read(name, fallback, "a size such as 64MB", text -> quantity(text, BYTES));
+        return read(name, fallback, "a size such as 64MB", text -> quantity(name, text, BYTES));
     }
 
     public Duration duration(String name, Duration fallback) {
@@ -56,7 +68,7 @@ public final class Settings {
                 name,
                 fallback,
                 "a time such as 100ms, 5s or 2min",
-                text -> Duration.of(quantity(text, MICROS), ChronoUnit.MICROS));
+                text -> Duration.of(quantity(name, text, MICROS), ChronoUnit.MICROS));
     }
 
     /** The names that were given and never read. */
@@ -77,12 +89,16 @@ public final class Settings {
         }
     }
 
-    private static long quantity(String text, Map<String, Long> units) {
+    private long quantity(String name, String text, Map<String, Long> units) {
         Matcher matcher = QUANTITY.matcher(text.toLowerCase(Locale.ROOT));
         if (!matcher.matches()) {
             throw new IllegalArgumentException(text);
         }
-        return Math.multiplyExact(Long.parseLong(matcher.group(1)), choose(units, matcher.group(2)));
+        long quantity = Math.multiplyExact(Long.parseLong(matcher.group(1)), choose(units, matcher.group(2)));
+        if (quantity == 0 && !takesZero) {
+            throw SqlState.CONFIGURATION_ERROR.error("setting " + name + " must be above zero");
+        }
+        return quantity;
     }
 
     private static <T> T choose(Map<String, T> choices, String text) {

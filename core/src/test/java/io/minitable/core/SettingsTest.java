@@ -21,6 +21,18 @@ class SettingsTest {
     }
 
     @Test
+    void zeroIsRefusedUnlessItsReaderTakesIt() {
+        Settings settings = new Settings(Map.of("tick", "0ms", "pace", "0MB", "threads", "0", "delay", "0us"));
+
+        assertThatThrownBy(() -> settings.duration("tick", Duration.ZERO))
+                .hasMessage("setting tick must be above zero");
+        assertThatThrownBy(() -> settings.bytes("pace", 1)).hasMessage("setting pace must be above zero");
+        assertThatThrownBy(() -> settings.count("threads", 1)).hasMessage("setting threads must be above zero");
+        assertThat(settings.orZero().duration("delay", Duration.ofSeconds(1))).isZero();
+        assertThat(settings.unread()).isEmpty();
+    }
+
+    @Test
     void aValueOfTheWrongKindIsRefusedByName() {
         for (String text : List.of("-1", "1.5", "", "7 apples", "99999999999999999999")) {
             Settings settings = new Settings(Map.of("name", text));

@@ -34,7 +34,7 @@ public final class GatewayRole implements Role {
         this.cluster = cluster;
         Settings settings = environment.settings();
         InetSocketAddress address = new InetSocketAddress(
-                settings.text("node.listen", "127.0.0.1"), settings.count("gateway.sql_port", 5432));
+                settings.text("node.listen", "127.0.0.1"), settings.orZero().count("gateway.sql_port", 5432));
         Security security = Security.read(settings, address.getAddress().isLoopbackAddress());
         GatewayMeters meters = new GatewayMeters(environment.meters());
         MinitableClient client = MinitableClient.on(

@@ -24,7 +24,7 @@ record NodeOptions(
         Settings settings) {
 
     int sqlPort() {
-        return settings.count("gateway.sql_port", 0);
+        return settings.orZero().count("gateway.sql_port", 0);
     }
 
     InetSocketAddress listenOn(int port) {

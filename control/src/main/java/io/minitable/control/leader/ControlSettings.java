@@ -43,9 +43,9 @@ public record ControlSettings(
                 new SplitPolicy(
                         settings.bytes("controller.split_bytes", 512L << 20),
                         settings.count("controller.split_writes_per_second", 5_000),
-                        settings.duration("controller.split_patience", Duration.ofSeconds(10))),
+                        settings.orZero().duration("controller.split_patience", Duration.ofSeconds(10))),
                 settings.flag("controller.balance", true),
-                settings.duration("controller.balance_patience", Duration.ofMinutes(3)),
+                settings.orZero().duration("controller.balance_patience", Duration.ofMinutes(3)),
                 settings.count("controller.moves_per_server", 2),
                 settings.count("controller.team_servers", TablePlacer.USUAL_TEAM_SERVERS));
     }

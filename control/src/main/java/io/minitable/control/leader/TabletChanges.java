@@ -6,7 +6,6 @@ import io.minitable.control.placement.Move;
 import io.minitable.control.placement.Server.Liveness;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.InspectReplicaRequest;
-import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SetReplicasRequest;
 import io.minitable.protocol.SplitTabletRequest;
@@ -169,7 +168,8 @@ final class TabletChanges {
                         TabletAdminMethods.INSPECT,
                         InspectReplicaRequest.newBuilder().setTabletId(tabletId).build())
                 .thenAccept(answer -> {
-                    if (answer.filter(replica -> replica.getHasData() && !replica.getWarmingUp()).isPresent()) {
+                    if (answer.filter(replica -> replica.getHasData() && !replica.getWarmingUp())
+                            .isPresent()) {
                         count("handover");
                         commands.send(
                                 leader,

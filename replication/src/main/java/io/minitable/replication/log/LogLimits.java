@@ -23,7 +23,7 @@ public record LogLimits(int segmentBytes, int retainedSegments, int maxSegments,
                 retained,
                 max,
                 settings.bytes("replication.cache_bytes", 48 << 20),
-                settings.bytes("replication.disk_reserve_bytes", 512 << 20));
+                settings.orZero().bytes("replication.disk_reserve_bytes", 512 << 20));
     }
 
     int segmentRecords() {

@@ -58,7 +58,7 @@ public final class SharedLog {
         this.run = environment.random().nextLong() | 1;
         this.pace = Pace.lingering(
                 environment.loop(),
-                environment.settings().duration("replication.sync_delay", Duration.ofNanos(300_000)));
+                environment.settings().orZero().duration("replication.sync_delay", Duration.ofNanos(300_000)));
         this.writer = environment.newWorker(name + "-log-write", 1);
         this.reader = environment.newWorker(name + "-log-read", 1);
         this.freeBytes = segments.freeBytes();

@@ -46,7 +46,7 @@ public final class QueryService {
                 storage.engine()::session);
         this.reuse = environment.settings().flag("sample.reuse", true);
         this.kept = new KeptResults(
-                environment.settings().bytes("sample.reuse_memory", storage.memoryBytes() / 4),
+                environment.settings().orZero().bytes("sample.reuse_memory", storage.memoryBytes() / 4),
                 ShardQuery.HEAVY_ROWS,
                 environment.meters());
         this.sweeper = environment.newWorker("sample-sweep", 1);

@@ -50,7 +50,7 @@ public final class DuckDbStorage implements ShardStorage {
         this.workshop = new Workshop(
                 Engine.open(folder, memoryBytes, scanThreads),
                 memoryBytes,
-                settings.bytes("sample.change_memory", memoryBytes / 4),
+                settings.orZero().bytes("sample.change_memory", memoryBytes / 4),
                 environment.meters());
         this.shardsFolder = Folders.create(engine().directory().resolve("shards"));
         this.background = environment.newWorker("sample-drain", threads);

@@ -64,7 +64,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.client = client;
         this.engines = new Engines(directory, settings, meters);
         this.watermarks = new WatermarkReader(environment, cluster);
-        this.twoRoundRows = settings.count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
+        this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
         this.guard = ScanGuard.from(settings);
         var spools = new Spools(engines.directory(), settings, meters);
         this.samples = new SampleFetcher(environment.rpc(), spools, meters);

@@ -7,7 +7,8 @@ import io.minitable.core.SqlState;
 public record ScanGuard(int maxTablets, int maxSmallRows) {
     public static ScanGuard from(Settings settings) {
         return new ScanGuard(
-                settings.count("gateway.max_scan_tablets", 200), settings.count("gateway.small_table_rows", 100_000));
+                settings.orZero().count("gateway.max_scan_tablets", 200),
+                settings.orZero().count("gateway.small_table_rows", 100_000));
     }
 
     void check(String table, int tablets, boolean allowLargeScans) {

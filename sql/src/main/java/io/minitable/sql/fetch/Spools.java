@@ -27,7 +27,7 @@ public final class Spools {
 
     public Spools(Path directory, Settings settings, MeterRegistry meters) {
         this.directory = directory;
-        this.maxMemoryBytes = settings.bytes("gateway.spool_memory", 64L << 20);
+        this.maxMemoryBytes = settings.orZero().bytes("gateway.spool_memory", 64L << 20);
         this.maxDiskBytes = settings.bytes("gateway.spool_disk", 16L << 30);
         Gauge.builder("minitable.gateway.spool.memory.bytes", memoryBytes::get)
                 .description("Fetched rows held in memory")

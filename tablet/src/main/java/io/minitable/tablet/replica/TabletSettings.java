@@ -21,11 +21,11 @@ public record TabletSettings(
     public static TabletSettings read(Settings settings) {
         return new TabletSettings(
                 settings.duration("tablet.tick", Duration.ofMillis(50)),
-                settings.duration("tablet.proposal_interval", Duration.ofMillis(2)),
+                settings.orZero().duration("tablet.proposal_interval", Duration.ofMillis(2)),
                 settings.bytes("tablet.change_log_bytes", 1L << 30),
                 settings.duration("tablet.change_log_age", Duration.ofMinutes(15)),
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
-                settings.bytes("tablet.reserved_disk_bytes", 512L << 20),
+                settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20),
                 settings.bytes("tablet.transfer_bytes_per_second", 64L << 20),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
