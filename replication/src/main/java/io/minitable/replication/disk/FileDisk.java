@@ -30,7 +30,7 @@ public final class FileDisk implements Disk {
     /** Creates the folder if need be. */
     public FileDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
-        this.bookmarkFile = new BookmarkFile(this.folder);
+        this.bookmarkFile = new BookmarkFile(BookmarkFile.MEMORY, this.folder);
         run(() -> {
             Files.createDirectories(this.folder);
             syncFolder(requireNonNull(this.folder.getParent()));
