@@ -47,7 +47,7 @@ class DisksThatForgetTest {
     }
 
     @Test
-    void soDoesADiskFromBeforeTheGroupExisted() {
+    void aDiskFromBeforeTheGroupExistedWaitsForTheNodeThatHasTheWrites() {
         TestNode.Backup empty = second.backUp();
         groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);

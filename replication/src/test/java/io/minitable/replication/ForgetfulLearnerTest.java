@@ -73,7 +73,7 @@ class ForgetfulLearnerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 20, 200, 280})
-    void norDoesOneThatTheLeaderAlreadyHolds(int millisBeforeASecondRestart) {
+    void anAcknowledgementThatTheLeaderAlreadyHoldsLosesNothing(int millisBeforeASecondRestart) {
         var _ = groups.propose(leader, GROUP);
         world.runFor(Duration.ofMillis(10));
         network.cutOneWay(leader.self.getAddress(), spare.self.getAddress());

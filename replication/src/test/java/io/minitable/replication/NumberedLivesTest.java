@@ -31,13 +31,13 @@ class NumberedLivesTest {
     private final TestNode.Backup beforeTheGroup = forgetful.backUp();
 
     @Test
-    void afterAFirstLife() {
+    void noOldCopyIsTrustedAfterAFirstLife() {
         groups.found(GROUP, 3);
         assertThatACopyIsNotTrustedAfterAnotherLife(GROUP, first, third);
     }
 
     @Test
-    void afterALifeThatLearnedLateThatItWasTheFirst() {
+    void noOldCopyIsTrustedAfterALifeThatLearnedLateThatItWasTheFirst() {
         forgetful.host.expectNewGroupsFrom(Long.MAX_VALUE);
         network.isolate(forgetful.self.getAddress());
         groups.found(GROUP, 3);
@@ -48,7 +48,7 @@ class NumberedLivesTest {
     }
 
     @Test
-    void afterAFirstLifeThatWasForgottenWhileBlankAndInvitedAgain() {
+    void noOldCopyIsTrustedAfterAFirstLifeThatWasForgottenWhileBlankAndInvitedAgain() {
         network.hold(sentTo(forgetful).and(carrying(GroupMessage::hasReport)));
         groups.create(first, GROUP, founders);
         groups.create(third, GROUP, founders);
@@ -64,7 +64,7 @@ class NumberedLivesTest {
     }
 
     @Test
-    void afterTheFirstLifeOfAChildWhoseIdIsOlderThanTheProcess() {
+    void noOldCopyIsTrustedAfterTheFirstLifeOfAChildWhoseIdIsOlderThanTheProcess() {
         groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);
         forgetful.host.expectNewGroupsFrom(CHILD + 1);
@@ -73,7 +73,7 @@ class NumberedLivesTest {
     }
 
     @Test
-    void afterALifeWhoseWitnessesWereReplaced() {
+    void noOldCopyIsTrustedAfterALifeWhoseWitnessesWereReplaced() {
         TestNode fourth = groups.nodes.get(3);
         TestNode fifth = groups.nodes.get(4);
         foundAndLiveAgain();
@@ -84,7 +84,7 @@ class NumberedLivesTest {
     }
 
     @Test
-    void afterALifeWhoseWitnessesWentBackToOldDisksInTurn() {
+    void noOldCopyIsTrustedAfterALifeWhoseWitnessesWentBackToOldDisksInTurn() {
         List<TestNode.Backup> backups = List.of(first.backUp(), third.backUp());
         foundAndLiveAgain();
         first.restore(backups.getFirst());
@@ -94,7 +94,7 @@ class NumberedLivesTest {
     }
 
     @Test
-    void andAWitnessThatHasGoneBackToAnOldDiskLearnsOfThatLifeAgain() {
+    void noOldCopyIsTrustedAfterALifeThatAWitnessForgotWhenItWentBackToAnOldDisk() {
         groups.found(GROUP, 3);
         TestNode.Backup copy = copyAtTheEndOfALife(GROUP);
         TestNode.Backup unaware = third.backUp();

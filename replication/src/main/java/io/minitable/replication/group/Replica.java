@@ -13,21 +13,18 @@ import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.StateMachine;
 import io.minitable.replication.consensus.Consensus;
-import io.minitable.replication.consensus.Leadership;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.NotLeaderException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The local replica of one group: its log, its machine and its consensus, and the order in which they may act. */
+/** The local replica of one group: its log, its machine and its seat, and the order in which they may act. */
 final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
@@ -35,12 +32,10 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private final Surroundings surroundings;
     private final GroupLog log;
     private final Applier<R> applier;
+    private final Seat<R> seat;
     private final CatchUp<R> catchUp;
     private final boolean beganBlank;
 
-    private @Nullable Consensus consensus;
-    private @Nullable Office<R> office;
-    private @Nullable Runnable deferredBallot;
     private @Nullable CompletableFuture<Void> forcing;
     private @Nullable View announced;
 
@@ -57,6 +52,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         this.log = log;
         this.beganBlank = log.isBlank() && !log.isTombstone();
         this.applier = new Applier<>(surroundings.environment(), log, this::onProgress);
+        this.seat = new Seat<>(host, log, applier, this);
         this.catchUp = new CatchUp<>(host, this, log);
     }
 
@@ -67,16 +63,12 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     @Override
     public boolean isLeader() {
-        return office != null && applier.appliedIndex() >= office.leadership().firstIndex();
+        return seat.isLeader();
     }
 
     @Override
     public Optional<NodeRef> leader() {
-        long leaderId = leaderId();
-        return Optional.ofNullable(
-                leaderId == surroundings.selfId()
-                        ? surroundings.environment().self()
-                        : surroundings.outbox().find(leaderId));
+        return seat.leader();
     }
 
     @Override
@@ -116,42 +108,34 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
             return CompletableFuture.failedFuture(SqlState.LIMIT_EXCEEDED.error(
                     "a write of " + command.size() + " bytes is over the limit of " + MAX_COMMAND_BYTES));
         }
-        return office == null || !office.takesProposals()
-                ? CompletableFuture.failedFuture(notLeader())
-                : office.propose(command);
+        return seat.propose(command);
     }
 
     @Override
     public CompletableFuture<Void> readBarrier() {
-        if (office == null || !applier.hasState()) {
-            return CompletableFuture.failedFuture(notLeader());
-        }
-        return office.readBarrier();
+        return seat.readBarrier();
     }
 
     @Override
     public void transferLeadership(NodeRef target) {
-        if (office != null) {
-            office.leadership().transferTo(target);
-        }
+        seat.office().ifPresent(office -> office.leadership().transferTo(target));
     }
 
     @Override
     public void setVoters(List<NodeRef> wanted) {
         checkArgument(!wanted.isEmpty() && wanted.size() <= Members.MAX_VOTERS, "a group has 1 to 3 voters");
-        if (office != null) {
-            office.setVoters(wanted);
-        }
+        seat.office().ifPresent(office -> office.setVoters(wanted));
     }
 
     @Override
     public void split(long index, long childId, StateMachine<R> child) {
-        if (office != null) {
-            office.leadership().announceCommit();
-        }
+        seat.office().ifPresent(office -> office.leadership().announceCommit());
         Replica<R> replica = host.adopt(childId);
         if (replica != null) {
-            replica.found(child, index > newAfterIndex || replica.isFirstLife(), office != null);
+            replica.found(
+                    child,
+                    index > newAfterIndex || replica.isFirstLife(),
+                    seat.office().isPresent());
         }
     }
 
@@ -160,7 +144,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         if (forcing != null) {
             return forcing;
         }
-        if (office != null && log.effectiveMembers().getVotersCount() == 1) {
+        if (seat.office().isPresent() && log.effectiveMembers().getVotersCount() == 1) {
             return Futures.done();
         }
         if (!applier.hasState() || catchUp.isTransferring()) {
@@ -170,7 +154,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         LOGGER.warn("forcing group {} on with this replica alone", id());
         CompletableFuture<Void> forced = new CompletableFuture<>();
         forcing = forced;
-        stopConsensus();
+        seat.leave();
         var _ = Leap.take(host, this).thenRun(() -> join(true)).whenComplete((_, failure) -> {
             forcing = null;
             Futures.<Void>settle(forced, null, failure);
@@ -198,15 +182,11 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         if (stopped) {
             return;
         }
-        followLeadership();
+        seat.followLeadership();
         applier.apply();
-        log.evictThrough(Math.min(
-                applier.hasState() ? appliedIndex() : Long.MAX_VALUE,
-                office == null ? Long.MAX_VALUE : office.leadership().sharedIndex()));
+        log.evictThrough(Math.min(applier.hasState() ? appliedIndex() : Long.MAX_VALUE, seat.sharedIndex()));
         announce();
-        if (office != null) {
-            office.onProgress();
-        }
+        seat.office().ifPresent(Office::onProgress);
     }
 
     GroupLog log() {
@@ -232,7 +212,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     }
 
     long leaderId() {
-        return consensus == null ? 0 : consensus.leaderId();
+        return seat.leaderId();
     }
 
     /** The index of the snapshot that this replica could give, or 0. */
@@ -282,14 +262,14 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     /** Brings the log to a snapshot's position, which has to be durable before the snapshot is. */
     CompletableFuture<Void> prepareFor(GroupPosition position) {
         if (position.getIndex() > log.commitIndex()) {
-            stopConsensus();
+            seat.leave();
             if (log.matches(position.getIndex(), position.getTerm())) {
                 log.commit(position.getIndex());
             } else {
                 log.reset(position);
             }
             if (hasJoined()) {
-                startConsensus(false);
+                takeSeat(false);
             }
         }
         return synced();
@@ -314,40 +294,24 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     void receive(NodeRef sender, GroupMessage message) {
         if (message.hasInquiry()) {
-            if (office != null) {
-                office.leadership().heard(sender.getId(), message.getInquiry().getAppliedIndex());
-            }
-            catchUp.answer(sender, message.getInquiry(), office != null);
-            return;
-        }
-        if (message.hasReport()) {
+            GroupMessage.Inquiry inquiry = message.getInquiry();
+            seat.office().ifPresent(office -> office.leadership().heard(sender.getId(), inquiry.getAppliedIndex()));
+            catchUp.answer(sender, inquiry, seat.office().isPresent());
+        } else if (message.hasReport()) {
             catchUp.receive(sender, message);
-            if (office != null) {
-                office.receive(sender, message.getReport());
-            }
-            return;
-        }
-        if (message.hasAppend() || message.hasBallot()) {
-            invitedAtIndex = Math.max(invitedAtIndex, message.getMembersIndex());
-            catchUp.observe(sender, message);
-        }
-        if (consensus == null) {
-            if (message.getBallot().getTrial()) {
-                deferredBallot = () -> receive(sender, message);
-            }
-        } else if (message.getAppend().getEntriesCount() > 0
-                && surroundings.sharedLog().isBacklogged()) {
-            host.count(Event.APPEND_DROPPED);
+            seat.office().ifPresent(office -> office.receive(sender, message.getReport()));
         } else {
-            consensus.receive(sender, message);
+            if (message.hasAppend() || message.hasBallot()) {
+                invitedAtIndex = Math.max(invitedAtIndex, message.getMembersIndex());
+                catchUp.observe(sender, message);
+            }
+            seat.receive(sender, message);
         }
     }
 
     void tick() {
         onProgress();
-        if (office != null) {
-            office.tick();
-        }
+        seat.office().ifPresent(Office::tick);
         catchUp.tick();
         if (catchUp.isAbandoned()) {
             host.forget(this);
@@ -357,7 +321,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     /** Ends all activity, for good. */
     void stop() {
         stopped = true;
-        stopConsensus();
+        seat.leave();
         applier.detach();
     }
 
@@ -390,42 +354,12 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private void join(boolean eager) {
         newAfterIndex = log.lastIndex();
         catchUp.lives().open();
-        startConsensus(eager);
+        takeSeat(eager);
     }
 
-    private void startConsensus(boolean eager) {
-        if (stopped) {
-            return;
-        }
-        consensus = new Consensus(surroundings, log, this);
-        consensus.start(eager);
-        Runnable ballot = deferredBallot;
-        deferredBallot = null;
-        if (ballot != null) {
-            ballot.run();
-        }
-    }
-
-    private void stopConsensus() {
-        if (consensus != null) {
-            consensus.stop();
-            consensus = null;
-        }
-        followLeadership();
-    }
-
-    private void followLeadership() {
-        Leadership leadership = consensus == null ? null : consensus.leadership();
-        Office<R> ended = office;
-        if (Objects.equals(leadership, ended == null ? null : ended.leadership())) {
-            return;
-        }
-        office = null;
-        if (ended != null) {
-            ended.end();
-        }
-        if (leadership != null && consensus != null) {
-            office = new Office<>(host, log, applier, consensus, leadership);
+    private void takeSeat(boolean eager) {
+        if (!stopped) {
+            seat.take(eager);
         }
     }
 
@@ -437,13 +371,6 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
             announced = view;
             machine.onChange(this);
         }
-    }
-
-    private NotLeaderException notLeader() {
-        NodeRef next =
-                office == null ? leader().orElse(null) : office.leadership().successor();
-        return new NotLeaderException(
-                next == null ? null : surroundings.outbox().current(next).getAddress());
     }
 
     CompletableFuture<Void> synced() {
