@@ -12,6 +12,8 @@ import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.simulation.VirtualNetwork;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -101,6 +103,24 @@ class TabletPlacementTest {
         assertThat(cluster.tablets())
                 .noneMatch(tablet -> tablet.getRoute().getReplicasList().contains(old));
         assertThat(cluster.listing("t1").getState()).isEqualTo("up");
+    }
+
+    @Test
+    void lateHeartbeatsDoNotBringBackTheIdentityThatAnEmptyDiskReplaced() {
+        VirtualNetwork network = cluster.world.network();
+        network.rememberRequests(10_000);
+        cluster.createTable("docs", 1);
+        for (int seconds : List.of(0, 1, 10)) {
+            cluster.node("t1").crash();
+            VirtualCluster.Node fresh = cluster.start("t1", NodeRole.TABLET);
+            assertThat(cluster.world.runUntil(fresh.agent::isHealthy, Duration.ofMinutes(1)))
+                    .isTrue();
+            cluster.runSeconds(seconds);
+            for (int repeat = 0; repeat < 5; repeat++) {
+                network.repeatOldRequests();
+                assertThat(cluster.listing("t1").getNode().getNode()).isEqualTo(fresh.process.self());
+            }
+        }
     }
 
     @Test

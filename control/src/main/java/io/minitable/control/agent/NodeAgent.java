@@ -113,20 +113,27 @@ public final class NodeAgent implements Cluster, Role {
         if (stopped) {
             return;
         }
+        beat(0).whenComplete((_, failure) -> {
+            if (failure != null) {
+                complain(MinitableException.from(failure));
+            }
+            environment.loop().schedule(failure == null ? nextInterval() : QUICK_INTERVAL, this::sendHeartbeat);
+        });
+    }
+
+    /** A leader that does not know this node asks for a second heartbeat, which shows that the first was not a late one. */
+    private CompletableFuture<Void> beat(long askedAtMicros) {
         long sentNanos = environment.loop().nanoTime();
         HeartbeatRequest request = HeartbeatRequest.newBuilder()
                 .setNode(description)
                 .setClusterId(clusterId)
+                .setAskedAtMicros(askedAtMicros)
                 .build();
-        controllers
+        return controllers
                 .call(ControlMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
-                .thenCompose(response -> join(response.getClusterId()).thenRun(() -> accept(response, sentNanos)))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        complain(MinitableException.from(failure));
-                    }
-                    environment.loop().schedule(failure == null ? nextInterval() : QUICK_INTERVAL, this::sendHeartbeat);
-                });
+                .thenCompose(response -> response.getAskedAtMicros() != 0
+                        ? beat(response.getAskedAtMicros())
+                        : join(response.getClusterId()).thenRun(() -> accept(response, sentNanos)));
     }
 
     private CompletableFuture<Void> join(long answeringClusterId) {

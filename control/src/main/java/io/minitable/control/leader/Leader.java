@@ -43,6 +43,7 @@ public final class Leader {
     private final Term term;
 
     private final NodeTracker nodes;
+    private final Applicants applicants;
     private final TabletTracker tablets;
     private final Survey survey;
     private final Rounds rounds;
@@ -65,6 +66,7 @@ public final class Leader {
         this.timeline = timeline;
         TabletCommands commands = new TabletCommands(term);
         nodes = new NodeTracker(term);
+        applicants = new Applicants(timeline.nowMicros(term.nowNanos()));
         tablets = new TabletTracker(term, nodes);
         survey = new Survey(term);
 
@@ -149,6 +151,12 @@ public final class Leader {
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {
             return CompletableFuture.completedFuture(response.build());
         }
+        long nowMicros = timeline.nowMicros(term.nowNanos());
+        if (!nodes.isRegisteredAs(request.getNode())
+                && !applicants.admit(request.getNode().getNode(), request.getAskedAtMicros(), nowMicros)) {
+            return CompletableFuture.completedFuture(
+                    HeartbeatResponse.newBuilder().setAskedAtMicros(nowMicros).build());
+        }
         return nodes.heardFrom(request.getNode())
                 .thenApply(_ -> response.setClock(clockUnderCeiling())
                         .setCatalogVersion(term.state().catalog().version())
@@ -157,8 +165,11 @@ public final class Leader {
 
     public CompletableFuture<TabletServerReportResponse> report(TabletServerReport report) {
         TabletServerReportResponse response = tablets.accept(report);
+        // A server that gets no answers sends only full reports. It would not hear of the leap, and ask for one after
+        // another.
         if (report.getOverrunTo() >= timeline.unbrokenSinceMicros()
                 && !leaping
+                && !report.getFull()
                 && tablets.hasReported(report.getNode().getId())) {
             leapOver(report.getOverrunTo());
         }
@@ -174,7 +185,7 @@ public final class Leader {
     }
 
     private void leapOver(long timestamp) {
-        LOG.warn("A tablet ran ahead while the clock was stopped, so the clock leaps over its timestamps");
+        LOG.warn("A tablet has timestamps that the clock had not reached, so the clock leaps over them");
         Timeline next = timeline.leapOver(timestamp, term.nowNanos());
         leaping = true;
         term.log()

@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -48,13 +47,18 @@ final class NodeTracker {
         this.lastTickNanos = listeningSinceNanos;
     }
 
+    boolean isRegisteredAs(NodeDescription description) {
+        return term.state()
+                .nodes()
+                .node(description.getNode().getId())
+                .filter(known -> !known.getReplaced() && known.getDescription().equals(description))
+                .isPresent();
+    }
+
     /** Completes once the node is registered as it describes itself. */
     CompletableFuture<Void> heardFrom(NodeDescription description) {
         NodeRef node = description.getNode();
-        Optional<NodeRecord> known = term.state().nodes().node(node.getId());
-        if (known.isPresent()
-                && !known.get().getReplaced()
-                && known.get().getDescription().equals(description)) {
+        if (isRegisteredAs(description)) {
             lastHeardNanos.put(node.getId(), term.nowNanos());
             return Futures.done();
         }
