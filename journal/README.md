@@ -24,6 +24,7 @@ specification that it was built to. None of them is in this repository.
 - [The controllers' work at 1,000 servers](controllers-at-scale.md)
 - [One bad machine and the watermark](bad-machines.md)
 - [Going on after one lost disk, with no operator](one-lost-disk.md)
+- [Why a leader may count the word of a life that has ended](inherited-promises.md)
 
 **Writes and storage**
 

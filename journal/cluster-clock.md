@@ -60,5 +60,25 @@ leaps only if a break lies inside the span.
 Without the fix it fails with an age of 0 for an answer at least 5.2 s old.
 
 Before the leap, a client could carry the lead to another table. Refusing every timestamp above the clock would stop that, but would
-also refuse writes for as long as forced controllers were behind. So they are refused only for 30 s after a break. What that leaves
-is in `docs/guarantees.md`.
+also refuse writes for as long as forced controllers were behind. So they are refused only for 30 s after a break.
+
+## A lead that is carried later
+
+After those 30 s the hole was open again, for a tablet that had taken 30 million requests and was still cut off. The tablet that gets
+such a timestamp holds its changes back until the clock has passed it, but that is not enough. Another tablet's frontier can put the
+watermark between the true time of a write and its timestamp. `CarriedLeadTest` showed an age of 5.6 s for an answer 10.5 s old, and an
+understated one at a lead of only 90 ms.
+
+| option | verdict |
+| --- | --- |
+| Refuse such timestamps for ever. | A leader that is cut off from the controllers would refuse good ones. |
+| Leap after every overrun. | One server that is cut off for 4 s would make every table stale. |
+| The client carries a mark with the timestamp. | Exact, but the mark spreads to healthy tablets and stalls them. |
+| **The leader compares the timestamp with its upper bound, and has the clock leap if it is above.** | No timestamp of a healthy cluster is, so this costs nothing there. |
+
+A node hears of a jump of the clock up to a second after its clients do, and takes that for a lead. So a write waits out a lead of up to
+100 ms, which covers a change of the controllers' leader. The refusal stays for 30 s after a leap, or each leap would cause the next. For
+the same reason the controllers do not leap for a server that gets none of their answers. Those three were reasoned, and only the first has a test.
+
+The same comparison mends a clock that forced controllers start behind the tablets. An idle tablet proposes nothing while it is ahead,
+so our first version, which compared only when it proposed, missed that. A lead within the width of a node's bounds still goes unseen.

@@ -70,7 +70,7 @@ After these, seeds 2,000 to 7,999 passed on `83dd0a3`, and 0 to 1,999 on `3566df
 On `b045ae6`, 6 of 10,008 seeds left a new tablet `starting` for ever. We suspected the two latest fixes to rejoining, and they were
 innocent. In the three logs that we read, late messages had registered two dead identities again just before a table was placed on them. The one
 living founder was in its first life and waited for nobody, so the rule for making a tablet again did not see it. The controllers now
-also do that when most founders are gone (`6d88041`). A late heartbeat can still bring a dead identity back for a moment.
+also do that when most founders are gone (`6d88041`). The cause was [fixed later](inherited-promises.md#a-late-heartbeat).
 
 Each new rule was then broken on purpose, for 500 seeds of the replication simulation.
 
@@ -83,7 +83,7 @@ Each new rule was then broken on purpose, for 500 seeds of the replication simul
 
 ## Two holes that the independent check found
 
-Both were found on paper, and neither by any random seed. Each has a test in `DisksThatForgetTest` that failed before its fix. The
+Both were found on paper, and neither by any random seed. Each got a test that failed before its fix. The
 checker wrote the fixes, and `independent-check.md` has their review.
 
 | hole | fix |
@@ -91,9 +91,6 @@ checker wrote the fixes, and `independent-check.md` has their review.
 | The argument for learners holds among four voters, and ends there. A new voter acknowledges a write, goes back to a learner's disk, and joins without the leader. The leader then removes the old voter, and among the three that remain the forgotten acknowledgement commits the write, which only the leader has. It needs the restart to fit within 600 ms of the leader's ticks. | A voter is removed only once the rest have applied the promotion. From then on, a new life learns of the promotion and waits for everyone. A later review found that a further life could report the promotion before it had joined, so a member that announces a life now stops counting as acknowledging. |
 | A first life joins without witnesses, as life 1. A disk from before the group existed also called itself life 1. A copy from the end of the real first life then passed for current beside an emptied disk, and the group diverged. | Any life but a first one starts at 2. |
 
-Two remainders are known. An acknowledgement does not name its life, so one that the network held until after the next life had applied the
-promotion would still count. And a replica that learns only after it was made that its life is the first keeps the number 2, without
-witnesses. The second matters only if two disks forget at once.
-
-Two of these holes and the first remainder have one root: the leader keeps an acknowledgement after the life that gave it has ended. Each fix
-closed one path to that. Naming the life in every acknowledgement would close them all, and is **not built**.
+Two remainders were known. An acknowledgement that the network held until after the next life had applied the promotion still counted.
+And a replica that learned only after it was made that its life was the first kept the number 2, without witnesses.
+[inherited-promises.md](inherited-promises.md) closes both, and removes the first fix above.

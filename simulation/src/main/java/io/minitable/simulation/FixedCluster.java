@@ -64,6 +64,12 @@ public final class FixedCluster implements Cluster, ClusterClock {
         return environment.wallClockMicros();
     }
 
+    /** Another node's date may be anything. */
+    @Override
+    public long upperBoundMicros() {
+        return Long.MAX_VALUE;
+    }
+
     @Override
     public OptionalLong maxAgeMicros(long timestamp) {
         return OptionalLong.of(Math.max(0, environment.wallClockMicros() - timestamp));

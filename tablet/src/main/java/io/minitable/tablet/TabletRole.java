@@ -1,7 +1,6 @@
 package io.minitable.tablet;
 
 import io.minitable.protocol.NodeRef;
-import io.minitable.protocol.TabletOverrun;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.replication.disk.Disk;
@@ -111,9 +110,7 @@ public final class TabletRole implements Role {
         return TabletServerReport.newBuilder()
                 .setBootId(bootId)
                 .setOverrunTo(replicas.leading().stream()
-                        .map(replica -> replica.tablet().overrun())
-                        .filter(overrun -> Overrun.needsLeap(overrun, clock))
-                        .mapToLong(TabletOverrun::getTo)
+                        .mapToLong(replica -> Overrun.leapTo(replica.tablet(), clock))
                         .max()
                         .orElse(0))
                 .addAllUnreachableSampleServerIds(forwarder.unreachableServerIds())

@@ -32,6 +32,12 @@ public final class NodeClock implements ClusterClock {
     }
 
     @Override
+    public long upperBoundMicros() {
+        ClockEstimate known = estimate;
+        return known == null ? 0 : known.upperAt(nanoTime.getAsLong());
+    }
+
+    @Override
     public OptionalLong maxAgeMicros(long timestamp) {
         ClockEstimate known = estimate;
         return known == null || timestamp < known.latest().getUnbrokenSinceMicros()

@@ -17,6 +17,9 @@ public interface ClusterClock {
      */
     long lowerBoundMicros();
 
+    /** A time that the cluster's clock has not passed, unless it has jumped since this node heard. 0 without a clock. */
+    long upperBoundMicros();
+
     /**
      * No less than the true time since the cluster's clock showed the timestamp. It is empty if that cannot be known:
      * this node has no clock, or the clock has had a break since.

@@ -9,6 +9,7 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.state.Formats;
+import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -83,7 +84,9 @@ public final class Proposer {
     }
 
     private CompletableFuture<List<WriteResult>> propose(TabletCommand.Builder command) {
-        command.setFormatVersion(Formats.VERSION).setProposedTimestamp(clock.lowerBoundMicros());
+        command.setFormatVersion(Formats.VERSION)
+                .setProposedTimestamp(clock.lowerBoundMicros())
+                .setAheadTo(Overrun.aheadTo(replica.tablet(), command.getWritesList(), clock));
         ReplicaStatus status = replica.group().status();
         Runnable release = readAhead.prepare(command, status.lastIndex() - status.appliedIndex() == entriesInFlight);
         entriesInFlight++;

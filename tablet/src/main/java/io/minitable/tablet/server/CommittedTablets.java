@@ -20,8 +20,7 @@ public record CommittedTablets(Replicas replicas, Ticker ticker, ClusterClock cl
     @Override
     public List<LocalTablet> leading() {
         return replicas.leading().stream()
-                .filter(replica ->
-                        !replica.isSealed() && Overrun.isOver(replica.tablet().overrun(), clock))
+                .filter(replica -> !replica.isSealed() && Overrun.isOver(replica.tablet(), clock))
                 .<LocalTablet>map(replica -> replica)
                 .toList();
     }

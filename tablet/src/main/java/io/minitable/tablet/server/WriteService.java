@@ -19,6 +19,7 @@ import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Mutations;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,6 +71,13 @@ public final class WriteService {
 
     private CompletableFuture<WriteResponse> write(WriteRequest request) {
         validate(request);
+        Duration delay = Overrun.delayFor(Overrun.carriedBy(request), clock);
+        return delay.isZero()
+                ? submit(request)
+                : environment.loop().after(delay).thenCompose(_ -> submit(request));
+    }
+
+    private CompletableFuture<WriteResponse> submit(WriteRequest request) {
         Replica replica = replicas.serving(request.getTabletId());
         if (replica == null || replica.tableId() != request.getTableId() || !replica.leading()) {
             return CompletableFuture.completedFuture(redirect(request));
@@ -111,7 +119,7 @@ public final class WriteService {
         }
         requireAtMost("a write request", request.getSerializedSize(), MAX_REQUEST_BYTES);
         long now = clock.lowerBoundMicros();
-        long latest = Math.max(request.getAfterTimestamp(), request.getFirstSentTimestamp());
+        long latest = Overrun.carriedBy(request);
         if (latest > Long.MAX_VALUE / 2) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(latest + " is not a timestamp");
         }

@@ -76,7 +76,7 @@ final class EntryWrites {
 
     private WriteResult applyNew(WriteRequest write, List<Key> keys, Map<Integer, Long> earlier) {
         int firstChange = changes.size();
-        long seen = Math.max(write.getAfterTimestamp(), write.getFirstSentTimestamp());
+        long seen = Overrun.carriedBy(write);
         long timestamp = Math.max(proposed, Math.max(last, seen) + 1);
         List<Long> results = new ArrayList<>(keys.size());
         for (int i = 0; i < keys.size(); i++) {

@@ -1,24 +1,35 @@
 package io.minitable.tablet.state;
 
 import io.minitable.core.Micros;
+import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletOverrun;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.cluster.ClusterClock;
+import java.time.Duration;
+import java.util.List;
 
 /**
- * Without a clock a tablet counts on by a microsecond a request, and a long outage takes it past the time at which the
- * controllers would start their clock again. Its timestamps would then pass for new ones. So it notes how far it ran, and
- * its changes wait for a clock that cannot mistake them.
+ * A timestamp that the clock had not reached when it was given would pass for newer than it is. A tablet gives such ones in
+ * two ways. Without a clock it counts on by a microsecond a request, and a long outage takes it past the time at which the
+ * controllers would start their clock again. Or a client carries one to it from a tablet that did so.
+ *
+ * <p>So it notes how far it ran, and its changes wait until the clock has passed that, or leapt over it.
  */
 public final class Overrun {
     private static final long MARGIN_MICROS = ClusterClock.OVERRUN_MICROS / 2;
 
     private static final long AFTER_BREAK_MICROS = 30 * Micros.PER_SECOND;
 
+    /** More than the clock jumps when its leader changes, which a node may hear of a second after its clients. */
+    private static final long SMALL_LEAD_MICROS = 100_000;
+
     private Overrun() {}
 
-    /** The state after an entry that was proposed at one time, and left the tablet at another. */
-    static TabletOverrun after(TabletOverrun before, long proposed, long last) {
-        TabletOverrun.Builder overrun = before.toBuilder().setProposed(Math.max(before.getProposed(), proposed));
+    /** The state after an entry that left the tablet at this time. */
+    static TabletOverrun after(TabletOverrun before, TabletCommand entry, long last) {
+        TabletOverrun.Builder overrun = before.toBuilder()
+                .setProposed(Math.max(before.getProposed(), entry.getProposedTimestamp()))
+                .setAheadTo(Math.max(before.getAheadTo(), entry.getAheadTo()));
         if (last - overrun.getProposed() >= MARGIN_MICROS) {
             overrun.setFrom(overrun.getProposed() > before.getTo() ? overrun.getProposed() : before.getFrom())
                     .setTo(last + MARGIN_MICROS);
@@ -26,29 +37,65 @@ public final class Overrun {
         return overrun.build();
     }
 
-    /** Whether the clock has started again in the middle of the overrun, and so has to leap over the rest. */
-    public static boolean needsLeap(TabletOverrun overrun, ClusterClock clock) {
-        return overrun.getTo() != 0
-                && clock.maxAgeMicros(overrun.getFrom()).isEmpty()
-                && clock.maxAgeMicros(overrun.getTo()).isPresent();
+    /** The latest timestamp that a client has seen, which its write has to follow. */
+    public static long carriedBy(WriteRequest write) {
+        return Math.max(write.getAfterTimestamp(), write.getFirstSentTimestamp());
     }
 
     /**
-     * Whether a client's timestamp is ahead of a clock that has only just started again, and so comes from an overrun that
-     * the clock has yet to leap over. Later on it is let through, lest a clock that is behind for good stop the writes.
+     * For an entry with these writes: the time up to which the leader sees a need to leap, or 0. A need that is known is
+     * repeated, lest another overrun replace its span. A leader without a clock can trust no timestamp that is new to it.
      */
-    public static boolean awaitsLeap(long timestamp, ClusterClock clock) {
-        long lower = clock.lowerBoundMicros();
-        if (timestamp <= lower || lower == 0) {
-            return false;
+    public static long aheadTo(Tablet tablet, List<WriteRequest> writes, ClusterClock clock) {
+        long carried = 0;
+        for (WriteRequest write : writes) {
+            carried = Math.max(carried, carriedBy(write));
         }
-        long upper = lower + clock.maxAgeMicros(lower).orElse(0);
-        return timestamp > upper
-                && clock.maxAgeMicros(upper - AFTER_BREAK_MICROS).isEmpty();
+        boolean ahead = carried > Math.max(tablet.last(), clock.upperBoundMicros());
+        return Math.max(ahead ? carried + MARGIN_MICROS : 0, leapTo(tablet, clock));
     }
 
-    /** Whether the clock is past the overrun, and did not start within it. */
-    public static boolean isOver(TabletOverrun overrun, ClusterClock clock) {
-        return overrun.getTo() == 0 || (clock.lowerBoundMicros() > overrun.getTo() && !needsLeap(overrun, clock));
+    /**
+     * The time that the clock has yet to leap over, or 0: a span within which it started again, a timestamp that came too
+     * early, or all of the tablet's time if forced controllers have gone back behind it.
+     */
+    public static long leapTo(Tablet tablet, ClusterClock clock) {
+        TabletOverrun overrun = tablet.overrun();
+        long upper = clock.upperBoundMicros();
+        long to = hasAge(overrun.getAheadTo(), clock) ? overrun.getAheadTo() : 0;
+        if (hasAge(overrun.getTo(), clock) && !hasAge(overrun.getFrom(), clock)) {
+            to = Math.max(to, overrun.getTo());
+        }
+        if (upper != 0 && tablet.last() - SMALL_LEAD_MICROS > upper) {
+            to = Math.max(to, tablet.last() + MARGIN_MICROS);
+        }
+        return to;
+    }
+
+    /** Whether the clock is past all that the tablet ran ahead, and can mistake none of it. */
+    public static boolean isOver(Tablet tablet, ClusterClock clock) {
+        long to = Math.max(tablet.overrun().getTo(), tablet.overrun().getAheadTo());
+        return (to == 0 || clock.lowerBoundMicros() > to) && leapTo(tablet, clock) == 0;
+    }
+
+    /**
+     * Whether a client's timestamp is ahead of a clock that has only just started again or leapt. It is then refused, or
+     * the nodes that hear of each leap late would ask for the next. Later on it is taken, as writes need no controllers.
+     */
+    public static boolean awaitsLeap(long timestamp, ClusterClock clock) {
+        long upper = clock.upperBoundMicros();
+        return upper != 0 && timestamp > upper && !hasAge(upper - AFTER_BREAK_MICROS, clock);
+    }
+
+    /** How long a write waits for the clock to pass its client's timestamp. A small lead is not worth a leap. */
+    public static Duration delayFor(long timestamp, ClusterClock clock) {
+        long leadMicros = timestamp - clock.upperBoundMicros();
+        return leadMicros > 0 && leadMicros <= SMALL_LEAD_MICROS
+                ? Duration.ofNanos(1_000 * leadMicros).plusMillis(5)
+                : Duration.ZERO;
+    }
+
+    private static boolean hasAge(long timestamp, ClusterClock clock) {
+        return timestamp != 0 && clock.maxAgeMicros(timestamp).isPresent();
     }
 }

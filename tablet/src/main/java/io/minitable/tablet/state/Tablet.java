@@ -80,7 +80,7 @@ public final class Tablet {
             results.add(record.getSealed() ? new WriteResult.Refused(sealedError()) : writes.apply(write));
         }
         last = writes.last();
-        overrun = Overrun.after(overrun, command.getProposedTimestamp(), last);
+        overrun = Overrun.after(overrun, command, last);
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged = command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;

@@ -1,0 +1,124 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Key;
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.methods.TabletMethods;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A tablet gets timestamps that the clock has not reached, long after any break. Its table's watermark then falls between
+ * the true time of a write and its timestamp, and the age must still be honest.
+ */
+class CarriedLeadTest {
+    private final SampleScene scene = new SampleScene(2, Map.of(), "100%");
+    private final SimulatedNode ahead = scene.leader(0);
+    private final SimulatedNode onTime = scene.leader(Workload.KEYS - 1);
+
+    @BeforeEach
+    void leaveTheBreakOfTheStartBehind() {
+        assertThat(ahead).isNotEqualTo(onTime);
+        scene.runSeconds(31);
+    }
+
+    @AfterEach
+    void healAndCheck() {
+        scene.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {90, 400, 10_000})
+    void aLeadThatAClientCarriesToATabletUnderstatesNoAge(long leadMillis) {
+        carryLead(leadMillis);
+        scene.put(0);
+        readWatermarksFor(leadMillis / 2);
+        cutOff(onTime, NodeRole.SAMPLE);
+        readWatermarksFor(leadMillis + 2_000);
+    }
+
+    @Test
+    void aLeadThatIsTakenWithoutControllersUnderstatesNoAge() {
+        cutOff(ahead, NodeRole.CONTROLLER);
+        scene.runSeconds(4);
+        carryLead(10_000);
+        scene.put(0);
+        readWatermarksFor(5_000);
+        scene.network.heal();
+        cutOff(onTime, NodeRole.SAMPLE);
+        readWatermarksFor(12_000);
+    }
+
+    @Test
+    void aClockThatWentBackWithTheControllersDisksLeapsOverTheTabletsTime() {
+        List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        scene.runSeconds(120);
+        controllers.forEach(SimulatedNode::crash);
+        for (int i = 0; i < controllers.size(); i++) {
+            controllers.get(i).setDateError(Duration.ofHours(-1));
+            controllers.get(i).restore(backups.get(i));
+        }
+        scene.runSeconds(10);
+        assertThat(scene.cluster.operator().agent().clock().lowerBoundMicros()).isGreaterThan(scene.put(0) - 1_000_000);
+    }
+
+    @Test
+    void aNewLeaderOfTheControllersIsNoReasonToLeap() {
+        scene.churn();
+        long before = scene.watermark();
+        for (SimulatedNode controller : scene.cluster.nodes(NodeRole.CONTROLLER)) {
+            controller.restart();
+            scene.runSeconds(5);
+        }
+        assertThat(scene.reading().maxAgeMicros(before)).isPresent();
+    }
+
+    /** Stands for a client whose last write went to a tablet that took 30 million requests and is still cut off. */
+    private void carryLead(long leadMillis) {
+        TabletRoute route = scene.cluster.tablets().getFirst().getRoute();
+        long now = scene.cluster.operator().agent().clock().lowerBoundMicros();
+        WriteRequest request = WriteRequest.newBuilder()
+                .setTableId(route.getTableId())
+                .setTabletId(route.getTabletId())
+                .setClientId(1)
+                .setSequence(1)
+                .setFirstSentTimestamp(now)
+                .setAfterTimestamp(now + leadMillis * 1_000)
+                .addMutations(Mutation.newBuilder()
+                        .setKind(Mutation.Kind.DELETE)
+                        .setKey(Key.of(-1L).toByteString()))
+                .build();
+        assertThat(scene.world
+                        .await(scene.cluster
+                                .operator()
+                                .process()
+                                .rpc()
+                                .call(ahead.name(), TabletMethods.WRITE, request, Duration.ofSeconds(1)))
+                        .getCommitTimestampsList())
+                .hasSize(1);
+    }
+
+    private void cutOff(SimulatedNode node, NodeRole from) {
+        scene.cluster.nodes(from).forEach(other -> scene.network.cut(node.name(), other.name()));
+    }
+
+    private void readWatermarksFor(long millis) {
+        long endNanos = scene.world.nowNanos() + millis * 1_000_000;
+        while (scene.world.nowNanos() < endNanos) {
+            var _ = scene.reading();
+            scene.world.runFor(Duration.ofMillis(5));
+        }
+    }
+}
