@@ -41,6 +41,11 @@ public record SqlState(String code) {
     public static final SqlState INTERNAL_ERROR = new SqlState("XX000");
     public static final SqlState DATA_CORRUPTED = new SqlState("XX001");
 
+    /** Whether a value was at fault, as in a division by zero. */
+    public boolean isDataException() {
+        return code.startsWith("22");
+    }
+
     /** An error of this kind, for {@code throw SqlState.X.error("...")}. */
     public MinitableException error(String message) {
         return new MinitableException(this, message);

@@ -17,21 +17,25 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /**
  * Compares estimates and their bounds with the source's answers, and prints the rows of the table in docs/accuracy.md.
- * Each group of rows is one trial. No formula was fitted to these columns.
+ * Each group of rows is one trial.
  */
 class CoverageThroughSqlTest {
-    private static final int GROUPS = Integer.getInteger("coverage.groups", 200);
-    private static final int GROUP_ROWS = Integer.getInteger("coverage.rows", 500);
+    private static final int GROUPS = Integer.getInteger("coverage.groups", 500);
+    private static final int GROUP_ROWS = Integer.getInteger("coverage.rows", 600);
     private static final List<String> RATES =
             List.of(System.getProperty("coverage.rates", "4%,50%").split(",", -1));
     private static final long SEED = Long.getLong("coverage.seed", 1);
     private static final TestCluster cluster = TestCluster.shared();
+
+    /** A distinct count's interval must span the tables that a sample cannot tell apart, and these lie inside it. */
+    private static final List<String> MAY_HOLD_ALWAYS = List.of("count(DISTINCT host)", "count(DISTINCT visitor)");
 
     /** A side that is open is infinite. */
     private record Trial(double truth, double estimate, double low, double high) {}
@@ -40,7 +44,7 @@ class CoverageThroughSqlTest {
     static void load() throws SQLException, IOException {
         cluster.execute("""
                 CREATE TABLE trials (trial int, id bigint, score float8, bytes bigint, links int, gain float8, host int,
-                    visitor int, PRIMARY KEY (trial, id))""");
+                    visitor int, paid float8, reach float8, PRIMARY KEY (trial, id))""");
         var random = new SplittableRandom(SEED);
         try (Connection connection = cluster.connect()) {
             for (int first = 0; first < GROUPS; first += 20) {
@@ -63,7 +67,9 @@ class CoverageThroughSqlTest {
         double gain = 2 + random.nextGaussian() * exp(random.nextGaussian(0, 0.7));
         int host = (int) Math.pow(GROUP_ROWS, random.nextDouble());
         int visitor = random.nextInt(GROUP_ROWS / 5);
-        return List.of(trial, random.nextLong(), score, bytes, links, gain, host, visitor).stream()
+        double paid = random.nextExponential() * (random.nextInt(500) == 0 ? 100 : 1);
+        double reach = exp(random.nextExponential() / 1.1);
+        return List.of(trial, random.nextLong(), score, bytes, links, gain, host, visitor, paid, reach).stream()
                 .map(String::valueOf)
                 .collect(joining(",", "", "\n"));
     }
@@ -77,10 +83,14 @@ class CoverageThroughSqlTest {
                 "sum(gain)",
                 "sum(bytes)",
                 "sum(links)",
+                "sum(paid)",
+                "sum(reach)",
                 "avg(score)",
                 "avg(gain)",
                 "avg(bytes)",
                 "avg(links)",
+                "avg(paid)",
+                "avg(reach)",
                 "percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes)",
                 "percentile_cont(0.95) WITHIN GROUP (ORDER BY bytes)",
                 "count(DISTINCT host)",
@@ -101,9 +111,42 @@ class CoverageThroughSqlTest {
         System.out.println(cells.stream()
                 .map(CoverageThroughSqlTest::describe)
                 .collect(joining(" | ", "| `" + aggregate + "` | ", " |")));
-        // The target, less two standard errors of so few trials.
-        double least = 0.93 - 2 * Math.sqrt(0.93 * 0.07 / GROUPS);
-        assertThat(cells).allSatisfy(trials -> assertThat(coverage(trials)).isGreaterThan(least));
+        double most = MAY_HOLD_ALWAYS.contains(aggregate) ? 1 : 0.99 + chance(0.99);
+        assertThat(cells).allSatisfy(trials -> assertThat(coverage(trials)).isBetween(0.93 - chance(0.93), most));
+    }
+
+    /** Two standard errors of a share of so many trials. */
+    private static double chance(double share) {
+        return 2 * Math.sqrt(share * (1 - share) / GROUPS);
+    }
+
+    @Test
+    void everyGatewayGivesTheSameBoundsAtOneWatermarkAndSaysWhatTheyRestOn() throws SQLException {
+        String sql = "SELECT trial, minitable_high(sum(paid))::real FROM trials WHERE trial < 20 GROUP BY 1 ORDER BY 1";
+        try (Analyst first = onSmallestSample(0);
+                Analyst second = onSmallestSample(1)) {
+            assertThat(first.run(sql)).isEqualTo(second.run(sql)).isEqualTo(first.run(sql));
+            assertThat(first.notices()).anyMatch(notice -> notice.contains("share of the outliers"));
+            assertThat(first.run("EXPLAIN " + sql))
+                    .contains(List.of("Survey of outliers in sample " + RATES.getLast() + " of trials"));
+        }
+    }
+
+    @Test
+    void anExpressionThatFailsOnOtherRowsIsBoundedWithoutASurvey() throws SQLException {
+        try (Analyst analyst = onSmallestSample(0)) {
+            assertThat(analyst.run(
+                            "SELECT minitable_low(sum(100 / visitor)) FROM trials WHERE visitor + trial > trial"))
+                    .singleElement()
+                    .matches(row -> Double.parseDouble(row.getFirst()) > 0);
+            assertThat(analyst.notices()).anyMatch(notice -> notice.contains("do not allow for outliers"));
+        }
+    }
+
+    private static Analyst onSmallestSample(int gateway) throws SQLException {
+        var analyst = new Analyst(cluster, gateway, "SET minitable.max_staleness = '1h'");
+        analyst.run("SET minitable.sample = '" + RATES.getFirst() + "'");
+        return analyst;
     }
 
     private static Trial trial(List<String> row, List<List<String>> truths) {

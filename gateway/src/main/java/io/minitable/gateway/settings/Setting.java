@@ -64,7 +64,7 @@ public record Setting(String name, String fallback, UnaryOperator<String> normal
         try {
             return normalize.apply(value);
         } catch (MinitableException refused) {
-            if (!refused.state().code().startsWith("22")) {
+            if (!refused.state().isDataException()) {
                 throw refused;
             }
             throw SqlState.INVALID_PARAMETER_VALUE.error(

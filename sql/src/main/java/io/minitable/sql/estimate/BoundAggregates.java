@@ -2,6 +2,9 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.statistics.Histogram;
+import io.minitable.sql.statistics.TableTail;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -18,7 +21,7 @@ import java.util.List;
  * minitable_low(count(*))  →  minitable_count_low(fraction, count(*))
  * </pre>
  */
-record BoundAggregates(Scaling scaling, Aggregates aggregates) {
+record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
     /** The bound that the aggregate's side names. Most need rows that were sampled independently of each other. */
     Scalar of(Aggregate aggregate, boolean areRowsIndependent) {
         Scalar open = new Constant(null, aggregate.type());
@@ -52,7 +55,6 @@ record BoundAggregates(Scaling scaling, Aggregates aggregates) {
     }
 
     private Scalar moments(Aggregate aggregate, Formula formula) {
-        scaling.note(Caveat.OUTLIERS);
         Scalar value = new Scalar.Raw("CAST({0} AS DOUBLE)", aggregate.arguments(), SqlType.DOUBLE);
         List<Scalar> moments = new ArrayList<>();
         moments.add(aggregates.add(Aggregates.call("count", aggregate.filter(), SqlType.BIGINT, value)));
@@ -64,6 +66,9 @@ record BoundAggregates(Scaling scaling, Aggregates aggregates) {
         for (String extreme : List.of("min", "max")) {
             moments.add(aggregates.add(Aggregates.call(extreme, aggregate.filter(), SqlType.DOUBLE, value)));
         }
+        Histogram table = scaling.histogramOf(Survey.of(rows, aggregate));
+        TableTail tail = aggregate.side() == Side.LOW ? table.lowerTail() : table.upperTail();
+        tail.numbers().mapToObj(Numbers::real).forEach(moments::add);
         return apply(formula, aggregate, moments);
     }
 

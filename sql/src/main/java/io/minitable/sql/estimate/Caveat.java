@@ -11,6 +11,8 @@ public enum Caveat {
     DISTINCT(
             "count(DISTINCT) is extrapolated, and can be off severalfold when most sampled values occur once; see minitable_low() and minitable_high()"),
     OUTLIERS(
+            "the bounds of a sum or an average allow for a group's share of the outliers in the table's largest sample, and for no others"),
+    UNSURVEYED(
             "the bounds of a sum or an average do not allow for outliers so rare that the sample has none: under 3 in minitable_sample_rows()");
 
     private final String notice;

@@ -3,47 +3,55 @@ package io.minitable.sql.estimate;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.engine.Engine;
+import io.minitable.sql.statistics.Amounts;
 import io.minitable.sql.statistics.Bounds;
 import io.minitable.sql.statistics.Counts;
 import io.minitable.sql.statistics.Frequencies;
 import io.minitable.sql.statistics.Moments;
 import io.minitable.sql.statistics.Quantiles;
+import io.minitable.sql.statistics.TableTail;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The estimators that the gateway's engine calls back for. Each takes the sampled fraction and then its inputs. */
+@SuppressWarnings("ImmutableEnumChecker") // Its lambdas have no state.
 public enum Formula {
     COUNT(inputs -> Counts.bounds(inputs[1], inputs[0])),
-    SUM(inputs -> moments(inputs).sumBounds(inputs[0])),
-    AVERAGE(inputs -> moments(inputs).averageBounds(inputs[0])),
+    SUM(inputs -> amounts(inputs).sumLow(), inputs -> amounts(inputs).sumHigh()),
+    AVERAGE(inputs -> amounts(inputs).averageLow(), inputs -> amounts(inputs).averageHigh()),
     DISTINCT(inputs -> frequencies(inputs).bounds(inputs[0])),
     QUANTILE_RANK(inputs -> Quantiles.ranks(inputs[1], inputs[2], inputs[0]));
 
     private static final String PREFIX = "minitable_";
 
-    @SuppressWarnings("ImmutableEnumChecker") // The lambdas above have no state.
-    private final Function<double[], Bounds> bounds;
+    private final ToDoubleFunction<double[]> low;
+    private final ToDoubleFunction<double[]> high;
 
     Formula(Function<double[], Bounds> bounds) {
-        this.bounds = bounds;
+        this(
+                inputs -> bounds.apply(inputs).low(),
+                inputs -> bounds.apply(inputs).high());
+    }
+
+    Formula(ToDoubleFunction<double[]> low, ToDoubleFunction<double[]> high) {
+        this.low = low;
+        this.high = high;
     }
 
     /** Gives an engine all the formulas. */
     public static void defineIn(Engine engine) {
         for (Formula formula : values()) {
-            engine.defineFunction(
-                    formula.nameOf(Side.LOW),
-                    inputs -> formula.bounds.apply(inputs).low());
-            engine.defineFunction(
-                    formula.nameOf(Side.HIGH),
-                    inputs -> formula.bounds.apply(inputs).high());
+            engine.defineFunction(formula.nameOf(Side.LOW), formula.low);
+            engine.defineFunction(formula.nameOf(Side.HIGH), formula.high);
         }
         engine.defineFunction(
                 DISTINCT.nameOf(Side.ESTIMATE), inputs -> frequencies(inputs).estimate(inputs[0]));
@@ -69,9 +77,10 @@ public enum Formula {
         return (PREFIX + name() + "_" + side).toLowerCase(Locale.ROOT);
     }
 
-    private static Moments moments(double[] inputs) {
-        return new Moments(
+    private static Amounts amounts(double[] inputs) {
+        var values = new Moments(
                 inputs[1], inputs[2], inputs[3], inputs[4], inputs[5], inputs[6], inputs[7], inputs[8], inputs[9]);
+        return new Amounts(values, inputs[0], TableTail.of(Arrays.copyOfRange(inputs, 10, inputs.length)));
     }
 
     private static Frequencies frequencies(double[] inputs) {

@@ -190,7 +190,7 @@ final class ScaleAggregates {
         // Distinct keys are sampled like rows, however often a join repeats them.
         boolean countsKeys =
                 aggregate.distinct() && name.equals("count") && input.key().isAmong(aggregate.arguments());
-        var bounds = new BoundAggregates(scaling, aggregates);
+        var bounds = new BoundAggregates(scaling, input.relation(), aggregates);
         if (aggregate.side() != Side.ESTIMATE) {
             Scalar bound = countsKeys
                     ? bounds.count(aggregate)

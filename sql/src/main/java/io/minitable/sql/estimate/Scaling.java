@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.core.Rate;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Variables;
 import java.math.BigDecimal;
@@ -10,6 +11,8 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The weight of a sampled row in one query, and a record of what was estimated with it. */
@@ -18,16 +21,19 @@ final class Scaling {
     private final Rate rate;
     private final BigDecimal weight;
     private final boolean rounds;
+    private final Map<Survey, Histogram> histograms;
+    private final Set<Survey> surveys = new LinkedHashSet<>();
     private final Set<String> steps = new LinkedHashSet<>();
     private final Set<Caveat> caveats = EnumSet.noneOf(Caveat.class);
     private boolean addsTotals;
 
     /** Totals are left as floating-point numbers, whatever their type, unless this {@code rounds}. */
-    Scaling(Variables variables, Rate rate, boolean rounds) {
+    Scaling(Variables variables, Rate rate, Map<Survey, Histogram> histograms, boolean rounds) {
         this.variables = variables;
         this.rate = rate;
         this.weight =
                 BigDecimal.ONE.divide(rate.fraction(), MathContext.DECIMAL64).stripTrailingZeros();
+        this.histograms = histograms;
         this.rounds = rounds;
     }
 
@@ -56,6 +62,14 @@ final class Scaling {
 
     private boolean isWeightWhole() {
         return weight.scale() <= 0;
+    }
+
+    /** It is empty until the survey has been run, and if there is none. */
+    Histogram histogramOf(Optional<Survey> survey) {
+        survey.ifPresent(surveys::add);
+        Optional<Histogram> histogram = survey.map(histograms::get);
+        caveats.add(histogram.isPresent() ? Caveat.OUTLIERS : Caveat.UNSURVEYED);
+        return histogram.orElse(Histogram.EMPTY);
     }
 
     void note(String step) {
@@ -88,6 +102,10 @@ final class Scaling {
 
     Set<Caveat> caveats() {
         return Collections.unmodifiableSet(caveats);
+    }
+
+    List<Survey> surveys() {
+        return List.copyOf(surveys);
     }
 
     List<String> steps() {

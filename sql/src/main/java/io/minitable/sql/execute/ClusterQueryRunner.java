@@ -14,6 +14,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
+import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
@@ -114,9 +115,12 @@ public final class ClusterQueryRunner implements QueryRunner {
         for (Duration pause = FIRST_PAUSE; ; pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE))) {
             MinitableException lastFailure = earlier;
             try {
-                return engines.start(
-                        context.cancellation(),
-                        execution -> answer(query, choice.choose(lastFailure), execution, context));
+                return engines.start(context.cancellation(), execution -> {
+                    SampleView view = choice.choose(lastFailure);
+                    PreparedQuery informed = Surveyor.of(view.reading())
+                            .inform(query, read -> samples.fetch(read, view, context.cancellation()));
+                    return answer(informed, view, execution, context);
+                });
             } catch (SampleFetcher.Unanswered failure) {
                 boolean isGone =
                         failure.is(SqlState.TOO_STALE) && choice.fixed().isPresent();
@@ -223,10 +227,15 @@ public final class ClusterQueryRunner implements QueryRunner {
     public List<String> explain(BoundQuery bound, QueryContext context) {
         PreparedQuery query = prepare(bound, context, false);
         Map<Table.Stored, Rate> rates = query.origins().rates();
-        Catalog catalog = rates.isEmpty()
-                ? cluster.catalog()
-                : new WatermarkChoice(watermarks, rates, context).current().catalog();
-        return Explanation.of(query, query.plan(shardingOf(catalog), 0L), catalog);
+        if (rates.isEmpty()) {
+            return Explanation.of(query, List.of(), query.plan((_, _) -> false, 0L), cluster.catalog());
+        }
+        WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();
+        return Explanation.of(
+                query,
+                Surveyor.of(reading).reads(query).values(),
+                query.plan(shardingOf(reading.catalog()), 0L),
+                reading.catalog());
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /** Puts a plan into the words of {@code EXPLAIN}. */
@@ -25,9 +26,14 @@ final class Explanation {
         this.catalog = catalog;
     }
 
-    static List<String> of(PreparedQuery query, Plan plan, Catalog catalog) {
+    static List<String> of(PreparedQuery query, Collection<Read.Partial> surveys, Plan plan, Catalog catalog) {
         var explanation = new Explanation(catalog);
         query.estimates().steps().forEach(step -> explanation.lines.add("Scaling: " + step));
+        for (Read.Partial survey : surveys) {
+            explanation.lines.add("Survey of outliers in sample " + survey.rate() + " of "
+                    + survey.table().name());
+            explanation.work(survey.query());
+        }
         plan.reads().forEach(explanation::add);
         explanation.lines.add(
                 DirectQuery.canRun(plan.finalQuery())

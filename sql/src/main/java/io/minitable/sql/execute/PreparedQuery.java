@@ -5,11 +5,13 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.estimate.Estimates;
+import io.minitable.sql.estimate.Survey;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.rewrite.PushFiltersDown;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Values;
@@ -18,13 +20,33 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A query whose tables' origins are chosen and whose estimates are rewritten. All that is left depends on the moment. */
+/**
+ * A query whose tables' origins are chosen and whose estimates are rewritten. All that is left depends on the moment.
+ *
+ * @param withHistograms prepares it again, once its surveys are answered
+ */
 record PreparedQuery(
-        Estimates estimates, ExactDigits digits, Variables variables, Origins origins, List<Variable> columns) {
+        Estimates estimates,
+        ExactDigits digits,
+        Variables variables,
+        Origins origins,
+        List<Variable> columns,
+        Function<Map<Survey, Histogram>, PreparedQuery> withHistograms) {
     static PreparedQuery of(BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities) {
+        return of(query, settings, catalog, expectsInfinities, Map.of());
+    }
+
+    private static PreparedQuery of(
+            BoundQuery query,
+            ReadSettings settings,
+            Catalog catalog,
+            boolean expectsInfinities,
+            Map<Survey, Histogram> histograms) {
         Relation relation = PushFiltersDown.apply(Trees.rewrite(query.relation(), PreparedQuery::emptyAtZeroPercent));
         Origins origins = Origins.choose(relation, settings, catalog);
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
@@ -32,14 +54,16 @@ record PreparedQuery(
                 relation,
                 query.variables(),
                 rate,
-                scan -> !rate.isWhole() && origins.byScan().get(scan) instanceof Origin.Sample);
+                scan -> !rate.isWhole() && origins.byScan().get(scan) instanceof Origin.Sample,
+                histograms);
         Relation checked = new CheckFloatSums(query.variables(), expectsInfinities).apply(estimates.relation());
         return new PreparedQuery(
                 estimates,
                 ExactDigits.of(checked, query.variables()),
                 query.variables(),
                 origins,
-                query.relation().columns());
+                query.relation().columns(),
+                answers -> of(query, settings, catalog, expectsInfinities, answers));
     }
 
     /** No digit of an estimate is certain, so there the notice would be noise. */

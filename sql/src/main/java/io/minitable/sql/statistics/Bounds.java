@@ -5,8 +5,6 @@ public record Bounds(double low, double high) {
     /** The standard normal quantile that leaves 2.5% on each side. */
     static final double Z = 1.959964;
 
-    static final Bounds OPEN = new Bounds(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
-
     public boolean holds(double value) {
         return low <= value && value <= high;
     }

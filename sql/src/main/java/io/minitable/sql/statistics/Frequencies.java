@@ -40,24 +40,45 @@ public record Frequencies(double distinct, double once, double twice, double thr
     }
 
     /**
-     * Holds for any distribution. The fewest values are missed if the rare ones are all equally frequent (Chao's bound),
-     * and the most if every value seen once is unique in the source. No sample can tell these two apart.
+     * Holds for any distribution. The fewest values are missed if the rare ones are all equally frequent, and the most if
+     * all that may be are unique in the source. No sample can tell these two apart.
      */
     public Bounds bounds(double fraction) {
+        double estimate = estimate(fraction);
+        return new Bounds(
+                Math.floor(Math.min(estimate, distinct + fewestMissed(fraction))),
+                Math.ceil(Math.max(estimate, distinct + mostMissed(fraction))));
+    }
+
+    /** Chao's bound. The two counts rarely err together, so their effects are added in squares. */
+    private double fewestMissed(double fraction) {
+        if (once == 0) {
+            return 0;
+        }
         double unseenPerRow = (1 - fraction) / fraction;
-        Bounds singles = Counts.bounds(once, fraction);
-        double fewSingles = singles.low() * fraction;
+        double fewSingles = Counts.bounds(once, fraction).low() * fraction;
         double manyPairs = Counts.bounds(twice, fraction).high() * fraction;
         double likely = chao(once, twice + 0.5, unseenPerRow);
-        // The two counts rarely err together, so their effects are added in squares.
         double doubt = Math.hypot(
                 Math.log(likely / chao(fewSingles, twice + 0.5, unseenPerRow)),
                 Math.log(likely / chao(once, manyPairs, unseenPerRow)));
-        double fewestMissed = once == 0 ? 0 : likely * Math.exp(-doubt);
-        double estimate = estimate(fraction);
-        return new Bounds(
-                Math.floor(Math.min(estimate, distinct + fewestMissed)),
-                Math.ceil(Math.max(estimate, distinct - once + singles.high())));
+        return likely * Math.exp(-doubt);
+    }
+
+    /**
+     * At most, each value seen once stands for as many as a row does. But values that repeat are seen once too, and by
+     * Jensen's inequality the pairs and triples prove a least number of those, which stand for fewer.
+     */
+    private double mostMissed(double fraction) {
+        double unseenPerRow = (1 - fraction) / fraction;
+        double ifUnique = Counts.bounds(once, fraction).high() - once;
+        if (twice == 0) {
+            return ifUnique;
+        }
+        double surplus = unseenPerRow * 2 * twice * twice / (2 * twice / unseenPerRow + 3 * (thrice + 1));
+        double surplusDoubt = -surplus * Math.expm1(-Bounds.Z * Math.sqrt(4 / twice + 1 / (thrice + 1)));
+        double likely = once * unseenPerRow;
+        return Math.min(ifUnique, likely - surplus + Math.hypot(ifUnique - likely, surplusDoubt));
     }
 
     private static double chao(double singles, double pairs, double unseenPerRow) {

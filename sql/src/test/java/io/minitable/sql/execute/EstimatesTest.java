@@ -279,7 +279,6 @@ class EstimatesTest {
         SELECT url, row_number() OVER (ORDER BY bytes) FROM docs;        POSITIONS
         SELECT lag(count(*)) OVER (ORDER BY host) FROM docs GROUP BY host; NEIGHBOURS
         SELECT count(DISTINCT host) FROM docs;                           DISTINCT
-        SELECT minitable_high(sum(bytes)) FROM docs;                     OUTLIERS
         SELECT url FROM docs WHERE bytes = (SELECT max(bytes) FROM docs); AT_EXTREME
         """)
     void whatNeedsCareHasANoticeBelowTheWholeTable(String sql, Caveat caveat) {

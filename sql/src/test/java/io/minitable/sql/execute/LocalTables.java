@@ -98,12 +98,17 @@ final class LocalTables implements Namespace, AutoCloseable {
                 false);
     }
 
+    /** Surveys see all the rows. */
+    PreparedQuery surveyed(String sql, @Nullable String rate, int parts) {
+        return new Surveyor(_ -> Rate.WHOLE).inform(prepare(sql, rate), read -> partial(read, parts));
+    }
+
     BoundQuery bind(String sql) {
         return Binder.bindQuery(Parser.parseQuery(sql), this, Parameters.NONE);
     }
 
     List<List<@Nullable Object>> run(String sql, @Nullable String rate, int parts) {
-        PreparedQuery query = prepare(sql, rate);
+        PreparedQuery query = surveyed(sql, rate, parts);
         Plan plan = query.plan((_, _) -> parts == 1, 1L);
         rowsShipped = 0;
         return execute(
@@ -132,11 +137,14 @@ final class LocalTables implements Namespace, AutoCloseable {
             return new Relation.Raw(reads.getLast().name(), scan.columns());
         });
         var query = new PreparedQuery(
-                new Estimates(relation, false, Set.of(), List.of()),
+                new Estimates(relation, false, Set.of(), List.of(), List.of()),
                 new ExactDigits(relation, List.of()),
                 bound.variables(),
                 new Origins(Map.of()),
-                relation.columns());
+                relation.columns(),
+                _ -> {
+                    throw new AssertionError("an exact query has no surveys");
+                });
         return execute(
                 query,
                 relation,

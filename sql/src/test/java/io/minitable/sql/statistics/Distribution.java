@@ -8,17 +8,13 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
-/**
- * A kind of column.
- *
- * @param leastCoverage what its sums and averages must have. One under the target's 93% records a known miss.
- */
-record Distribution(String name, double leastCoverage, ToDoubleFunction<RandomGenerator> values) {
+/** A kind of column. */
+record Distribution(String name, ToDoubleFunction<RandomGenerator> values) {
     static final Distribution UNIFORM = new Distribution("uniform", RandomGenerator::nextDouble);
     static final Distribution LOGNORMAL = new Distribution("lognormal σ=2", random -> exp(2 * random.nextGaussian()));
 
-    /** Some of those to which the weights in {@link Moments} were fitted. */
-    static final List<Distribution> FITTED = List.of(
+    /** Amounts that were looked at while the formulas were made. */
+    static final List<Distribution> SEEN = List.of(
             UNIFORM,
             LOGNORMAL,
             new Distribution("exponential", RandomGenerator::nextExponential),
@@ -31,12 +27,8 @@ record Distribution(String name, double leastCoverage, ToDoubleFunction<RandomGe
             new Distribution("two humps", random -> random.nextGaussian(random.nextInt(5) == 0 ? 100 : 10, 2)),
             new Distribution("flag, 99.5% set", random -> random.nextInt(200) == 0 ? 0 : 1),
             new Distribution(
-                    "1 row in 500 is 100 times larger",
-                    0.78,
-                    random -> random.nextExponential() * (random.nextInt(500) == 0 ? 100 : 1)));
-
-    /** Written down after the fit, which they did not change. */
-    static final List<Distribution> FRESH = List.of(
+                    "1 row in 500 is 100 times larger", random -> random.nextExponential() * rarely(random, 500, 100)),
+            new Distribution("Pareto α=1.1", random -> pareto(random, 1.1)),
             new Distribution("triangular", random -> random.nextDouble() + random.nextDouble()),
             new Distribution("chi-squared", random -> pow(random.nextGaussian(), 2)),
             new Distribution("product of normals", random -> 0.7 + random.nextGaussian() * random.nextGaussian()),
@@ -53,12 +45,43 @@ record Distribution(String name, double leastCoverage, ToDoubleFunction<RandomGe
             new Distribution("Burr, tail 1.6", random -> Math.sqrt(pareto(random, 0.8) - 1)),
             new Distribution("Fréchet, tail 1.4", random -> pow(random.nextExponential(), -1 / 1.4)),
             new Distribution("link counts, tail 1.35", random -> floor(pareto(random, 1.35))),
-            new Distribution("Pareto α=1.15", 0.91, random -> pareto(random, 1.15)),
+            new Distribution("Pareto α=1.15", random -> pareto(random, 1.15)),
             new Distribution(
                     "latencies, 2% time out",
-                    0.91, random -> random.nextInt(50) == 0 ? 1000 : exp(random.nextGaussian(4, 0.6))));
+                    random -> random.nextInt(50) == 0 ? 1000 : exp(random.nextGaussian(4, 0.6))));
 
-    /** Values to be counted, to which the estimator of distinct counts was not fitted. */
+    /** Amounts that were written down before the last change to the formulas, and measured only after it. */
+    static final List<Distribution> HELD_OUT = List.of(
+            new Distribution("ratings, 1 to 5", random -> 1 + floor(5 * Math.sqrt(random.nextDouble()))),
+            new Distribution("percentages, capped at 100", random -> Math.min(100, exp(random.nextGaussian(4, 0.5)))),
+            new Distribution(
+                    "three waits in a row",
+                    random -> random.nextExponential() + random.nextExponential() + random.nextExponential()),
+            new Distribution(
+                    "95% zeros, the rest lognormal",
+                    random -> random.nextInt(20) == 0 ? exp(1.5 * random.nextGaussian()) : 0),
+            new Distribution("lognormal σ=2.5", random -> exp(2.5 * random.nextGaussian())),
+            new Distribution(
+                    "Student's t, 2 degrees",
+                    random -> 1 + random.nextGaussian() / Math.sqrt(random.nextExponential())),
+            new Distribution("log-logistic, tail 1.2", random -> pow(pareto(random, 1) - 1, 1 / 1.2)),
+            new Distribution("Pareto α=1.05", random -> pareto(random, 1.05)),
+            new Distribution(
+                    "1 row in 200 is 40 times larger",
+                    random -> exp(0.5 * random.nextGaussian()) * rarely(random, 200, 40)),
+            new Distribution(
+                    "1 row in 5,000 is 2,000 times larger",
+                    random -> random.nextDouble() * rarely(random, 5_000, 2_000)),
+            new Distribution(
+                    "1 row in 400 is a large refund", random -> random.nextExponential() * rarely(random, 400, -150)),
+            new Distribution(
+                    "latencies, 0.3% hang",
+                    random -> random.nextInt(1_000) < 3 ? 30_000 : exp(random.nextGaussian(4.5, 0.7))),
+            new Distribution(
+                    "two giants in the million",
+                    random -> exp(0.5 * random.nextGaussian()) * rarely(random, 500_000, 2_000)));
+
+    /** Values to be counted. The last four were held out like the amounts above. */
     static final List<Distribution> LABELS = List.of(
             new Distribution("200 countries", random -> floor(pow(200, random.nextDouble()))),
             new Distribution("20 rows a value", random -> random.nextInt(Population.ROWS / 20)),
@@ -67,10 +90,22 @@ record Distribution(String name, double leastCoverage, ToDoubleFunction<RandomGe
             new Distribution("hosts, Pareto ranks", random -> floor(50 * pareto(random, 0.4))),
             new Distribution(
                     "a tenth unique", random -> random.nextInt(10) == 0 ? random.nextLong() : random.nextInt(500)),
-            new Distribution("all unique", RandomGenerator::nextLong));
+            new Distribution("all unique", RandomGenerator::nextLong),
+            new Distribution("3 rows a value", random -> random.nextInt(Population.ROWS / 3)),
+            new Distribution(
+                    "5 or 500 rows a value",
+                    random -> random.nextBoolean() ? random.nextInt(100_000) : -random.nextInt(1_000)),
+            new Distribution("Zipf over 5,000", random -> floor(pow(5_000, random.nextDouble()))),
+            new Distribution(
+                    "half unique, half in tens",
+                    random -> random.nextBoolean() ? random.nextLong() : random.nextInt(50_000)));
 
-    Distribution(String name, ToDoubleFunction<RandomGenerator> values) {
-        this(name, 0.93, values);
+    static Distribution named(String name) {
+        return SEEN.stream().filter(seen -> seen.name.equals(name)).findFirst().orElseThrow();
+    }
+
+    private static double rarely(RandomGenerator random, int oneIn, double factor) {
+        return random.nextInt(oneIn) == 0 ? factor : 1;
     }
 
     private static double pareto(RandomGenerator random, double tail) {
@@ -78,7 +113,7 @@ record Distribution(String name, double leastCoverage, ToDoubleFunction<RandomGe
     }
 
     Population population() {
-        return new Population(name.hashCode(), 5_813, values);
+        return new Population(name.hashCode(), values);
     }
 
     @Override

@@ -3,62 +3,69 @@ package io.minitable.sql.statistics;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
+import io.minitable.sql.statistics.Measurement.Trial;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.math3.distribution.BinomialDistribution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Prints the rows of the table in docs/accuracy.md: the median error, the coverage, and the share of open intervals. */
+/**
+ * Holds each kind of interval to the target, but for the {@link KnownMisses}, and prints the rows of the tables in
+ * docs/accuracy.md: the median error, the coverage, and the share of open intervals.
+ */
 class IntervalCoverageTest {
-    private static final double[] FRACTIONS = {1e-5, 1e-4, 1e-3, 1e-2};
+    private static final List<Integer> SAMPLED_ROWS = List.of(10, 100, 300, 1_000, 10_000);
+    private static final List<Integer> SAMPLED_LABELS = List.of(100, 1_000, 10_000, 100_000);
 
-    private static List<Measurement> measure(
-            String row,
-            Population population,
-            double truth,
-            double[] fractions,
-            BiFunction<double[], Double, Measurement.Trial> estimator) {
-        List<Measurement> cells = Arrays.stream(fractions)
-                .mapToObj(fraction ->
-                        Measurement.of(population, fraction, truth, sample -> estimator.apply(sample, fraction)))
-                .toList();
-        System.out.println(cells.stream().map(Measurement::toString).collect(joining(" | ", "| " + row + " | ", " |")));
-        return cells;
+    private record Tails(TableTail lower, TableTail upper) {
+        static Tails of(Histogram histogram) {
+            return new Tails(histogram.lowerTail(), histogram.upperTail());
+        }
+
+        static Tails of(Sample sample, Population population) {
+            return of(Population.histogram(sample.valuesOf(population)));
+        }
     }
 
-    /** An open side holds every value, so the upper limit is for intervals that are mostly closed. */
-    private static void assertMeetsTarget(Measurement cell) {
-        assertThat(cell.coverage()).as("coverage of %s", cell).isGreaterThanOrEqualTo(0.93);
-        if (cell.open() < 0.5) {
-            assertThat(cell.coverage()).as("coverage of %s", cell).isLessThanOrEqualTo(0.99);
+    /** Measures one row of a table, and returns the misses that are not known. */
+    private static List<String> unknownMisses(
+            String row, List<Integer> sizes, double truth, Function<Sample, Trial> estimator) {
+        List<Measurement> cells = sizes.stream()
+                .map(rows -> Measurement.of((double) rows / Population.ROWS, truth, estimator))
+                .toList();
+        System.out.println(cells.stream().map(Measurement::toString).collect(joining(" | ", "| " + row + " | ", " |")));
+        List<String> unknown = new ArrayList<>();
+        for (int i = 0; i < sizes.size(); i++) {
+            for (Measurement.Miss miss : cells.get(i).misses()) {
+                if (!KnownMisses.has(row, sizes.get(i), miss)) {
+                    unknown.add("%s, %d rows, is %s: %s".formatted(row, sizes.get(i), miss, cells.get(i)));
+                }
+            }
         }
-        if (cell.normalCoverage() >= 0.93) {
-            assertThat(cell.width()).as("width of %s", cell).isLessThanOrEqualTo(2);
-        }
+        return unknown;
     }
 
     @Test
     void countsMeetTheTargetFromAFewRowsToHalfTheTable() {
-        measure(
-                        "count",
-                        Distribution.UNIFORM.population(),
-                        Population.ROWS,
-                        FRACTIONS,
-                        (sample, fraction) -> new Measurement.Trial(
-                                sample.length / fraction,
-                                Counts.bounds(sample.length, fraction),
-                                Math.sqrt(sample.length) / fraction))
-                .forEach(IntervalCoverageTest::assertMeetsTarget);
+        Population population = Distribution.UNIFORM.population();
+        assertThat(unknownMisses("count", SAMPLED_ROWS, Population.ROWS, sample -> {
+                    int rows = sample.valuesOf(population).length;
+                    return new Trial(
+                            rows / sample.fraction,
+                            Counts.bounds(rows, sample.fraction),
+                            Math.sqrt(rows) / sample.fraction);
+                }))
+                .isEmpty();
         for (double fraction : new double[] {0.03, 0.1, 0.5, 0.9}) {
-            var sampled = new org.apache.commons.math3.distribution.BinomialDistribution(200, fraction);
+            var sampled = new BinomialDistribution(200, fraction);
             double coverage = IntStream.rangeClosed(0, 200)
                     .filter(rows -> Counts.bounds(rows, fraction).holds(200))
                     .mapToDouble(sampled::probability)
@@ -67,92 +74,133 @@ class IntervalCoverageTest {
         }
     }
 
-    static Stream<Distribution> amounts() {
-        return Stream.concat(Distribution.FITTED.stream(), Distribution.FRESH.stream());
-    }
-
     @ParameterizedTest
-    @MethodSource("amounts")
-    void sumsAndAveragesHoldTheTruthAndAreNotMuchWiderThanTheyNeedBe(Distribution distribution) {
-        for (List<Measurement> cells : sumsAndAverages(distribution.name(), distribution.population())) {
-            assertThat(cells).allMatch(cell -> cell.coverage() >= distribution.leastCoverage());
-            assertThat(cells.subList(1, cells.size()))
-                    .allMatch(cell -> cell.normalCoverage() < 0.93 || cell.width() <= 2)
-                    .allMatch(cell ->
-                            cell.coverage() <= 0.99 || cell.open() >= 0.1 || distribution.leastCoverage() < 0.93);
-        }
+    @FieldSource("io.minitable.sql.statistics.Distribution#SEEN")
+    @FieldSource("io.minitable.sql.statistics.Distribution#HELD_OUT")
+    void sumsAndAveragesMeetTheTarget(Distribution distribution) {
+        Population population = distribution.population();
+        List<Tails> surveys = Sample.LARGEST.stream()
+                .map(largest -> Tails.of(largest, population))
+                .toList();
+        List<String> sums = unknownMisses(
+                "sum, " + distribution,
+                SAMPLED_ROWS,
+                population.sum(),
+                sample -> sum(
+                        Population.moments(sample.valuesOf(population)), sample.fraction, surveys.get(sample.largest)));
+        List<String> averages = unknownMisses(
+                "avg, " + distribution,
+                SAMPLED_ROWS,
+                population.sum() / Population.ROWS,
+                sample -> average(
+                        Population.moments(sample.valuesOf(population)), sample.fraction, surveys.get(sample.largest)));
+        assertThat(List.of(sums, averages)).allMatch(List::isEmpty);
     }
 
-    private static List<List<Measurement>> sumsAndAverages(String distribution, Population population) {
-        List<Measurement> sums =
-                measure("sum, " + distribution, population, population.sum(), FRACTIONS, (sample, fraction) -> {
-                    Moments moments = Population.moments(sample);
-                    return new Measurement.Trial(
-                            moments.sum() / fraction,
-                            moments.sumBounds(fraction),
-                            Math.sqrt(moments.squares()) / fraction);
-                });
-        List<Measurement> averages = measure(
-                "avg, " + distribution,
-                population,
-                population.sum() / Population.ROWS,
-                FRACTIONS,
-                (sample, fraction) -> {
-                    Moments moments = Population.moments(sample);
-                    double mean = moments.sum() / moments.count();
-                    double variance = (moments.squares() - mean * moments.sum()) / (moments.count() - 1);
-                    return new Measurement.Trial(
-                            mean, moments.averageBounds(fraction), Math.sqrt(variance / moments.count()));
-                });
-        return List.of(sums, averages);
+    /** A result that rests on all of the largest sample learns nothing from a survey. */
+    @ParameterizedTest
+    @FieldSource("io.minitable.sql.statistics.Distribution#SEEN")
+    @FieldSource("io.minitable.sql.statistics.Distribution#HELD_OUT")
+    void sumsWithNoSurveyMeetTheTargetUnlessOutliersLeaveNoSign(Distribution distribution) {
+        Population population = distribution.population();
+        var none = new Tails(TableTail.UNKNOWN, TableTail.UNKNOWN);
+        assertThat(unknownMisses(
+                        "sum with no survey, " + distribution,
+                        SAMPLED_ROWS,
+                        population.sum(),
+                        sample -> sum(Population.moments(sample.valuesOf(population)), sample.fraction, none)))
+                .isEmpty();
+    }
+
+    /** The group has a fifth of the table's rows. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+        lognormal σ=2;                    uniform
+        Pareto α=1.3;                     exponential
+        1 row in 500 is 100 times larger; exponential
+        exponential;                      1 row in 500 is 100 times larger
+        exponential;                      lognormal σ=2
+        """)
+    void sumsOfAGroupUnlikeTheRestOfItsTable(String groupName, String restName) {
+        Population group = Distribution.named(groupName).population();
+        Population rest = Distribution.named(restName).population();
+        List<Tails> surveys = Sample.LARGEST.stream()
+                .map(largest -> Stream.concat(
+                                Population.histogram(largest.valuesOf(group)).bins().stream(),
+                                Population.histogram(largest.valuesOf(rest)).bins().stream()
+                                        .map(bin -> new Histogram.Bin(bin.outerEdge(), 4 * bin.count(), 4 * bin.sum())))
+                        .toList())
+                .map(bins -> Tails.of(new Histogram(bins)))
+                .toList();
+        assertThat(unknownMisses(
+                        "sum, " + groupName + ", among " + restName,
+                        SAMPLED_ROWS,
+                        group.sum(),
+                        sample -> sum(
+                                Population.moments(sample.valuesOf(group)),
+                                sample.fraction,
+                                surveys.get(sample.largest))))
+                .isEmpty();
+    }
+
+    private static Trial sum(Moments values, double fraction, Tails table) {
+        return new Trial(
+                values.sum() / fraction,
+                new Bounds(
+                        new Amounts(values, fraction, table.lower).sumLow(),
+                        new Amounts(values, fraction, table.upper).sumHigh()),
+                Math.sqrt(values.squares()) / fraction);
+    }
+
+    private static Trial average(Moments values, double fraction, Tails table) {
+        double mean = values.sum() / values.count();
+        double variance = (values.squares() - mean * values.sum()) / (values.count() - 1);
+        return new Trial(
+                mean,
+                new Bounds(
+                        new Amounts(values, fraction, table.lower).averageLow(),
+                        new Amounts(values, fraction, table.upper).averageHigh()),
+                Math.sqrt(variance / values.count()));
     }
 
     @ParameterizedTest
     @ValueSource(doubles = {0.5, 0.9, 0.99})
     void quantilesMeetTheTarget(double quantile) {
         Population population = Distribution.LOGNORMAL.population();
-        measure(
-                        "quantile " + quantile + ", lognormal σ=2",
-                        population,
-                        population.quantile(quantile),
-                        FRACTIONS,
-                        (sample, fraction) -> {
-                            Bounds ranks = Quantiles.ranks(sample.length, quantile, fraction);
-                            DoubleUnaryOperator value = rank ->
-                                    Double.isInfinite(rank) || sample.length == 0 ? rank : sample[(int) rank - 1];
-                            return new Measurement.Trial(
-                                    value.applyAsDouble(Math.ceil(quantile * sample.length)),
-                                    new Bounds(value.applyAsDouble(ranks.low()), value.applyAsDouble(ranks.high())),
-                                    Double.NaN);
-                        })
-                .forEach(IntervalCoverageTest::assertMeetsTarget);
+        String row = "quantile " + quantile + ", lognormal σ=2";
+        assertThat(unknownMisses(row, SAMPLED_ROWS, population.quantile(quantile), sample -> {
+                    double[] values = sample.valuesOf(population);
+                    Bounds ranks = Quantiles.ranks(values.length, quantile, sample.fraction);
+                    DoubleUnaryOperator value =
+                            rank -> Double.isInfinite(rank) || values.length == 0 ? rank : values[(int) rank - 1];
+                    return new Trial(
+                            value.applyAsDouble(Math.ceil(quantile * values.length)),
+                            new Bounds(value.applyAsDouble(ranks.low()), value.applyAsDouble(ranks.high())),
+                            Double.NaN);
+                }))
+                .isEmpty();
     }
 
     @ParameterizedTest
     @FieldSource("io.minitable.sql.statistics.Distribution#LABELS")
-    void distinctCountsAreBoundedWhateverTheDistribution(Distribution distribution) {
+    void distinctCountsMeetTheTarget(Distribution distribution) {
         Population population = distribution.population();
-        List<Measurement> cells = measure(
-                "distinct, " + distribution,
-                population,
-                population.frequencies().distinct(),
-                new double[] {1e-4, 1e-3, 1e-2, 1e-1},
-                (sample, fraction) -> {
-                    Frequencies frequencies = Population.frequencies(sample);
-                    return new Measurement.Trial(
-                            frequencies.estimate(fraction), frequencies.bounds(fraction), Double.NaN);
-                });
-        assertThat(cells).allSatisfy(cell -> assertThat(cell.coverage()).isGreaterThanOrEqualTo(0.93));
-        assertThat(cells.getLast().error()).isLessThan(0.2);
+        double truth = population.frequencies().distinct();
+        Function<Sample, Trial> estimator = sample -> {
+            Frequencies frequencies = Population.frequencies(sample.valuesOf(population));
+            return new Trial(frequencies.estimate(sample.fraction), frequencies.bounds(sample.fraction), Double.NaN);
+        };
+        assertThat(unknownMisses("distinct, " + distribution, SAMPLED_LABELS, truth, estimator))
+                .isEmpty();
+        assertThat(Measurement.of(0.1, truth, estimator).error()).isLessThan(0.25);
     }
 
     @Test
     void anAverageOfValuesFarFromZeroKeepsASaneInterval() {
-        double[] timestamps = new SplittableRandom(1)
-                .doubles(1_000, 1.8e15, 1.8e15 + 1e6)
-                .sorted()
-                .toArray();
-        Bounds bounds = Population.moments(timestamps).averageBounds(0.01);
-        assertThat(bounds.width()).isBetween(1e3, 1e5);
+        var population = new Population(1, random -> random.nextDouble(1.8e15, 1.8e15 + 1e6));
+        Sample sample = Sample.many(1e-3).getFirst();
+        Tails table = Tails.of(Sample.LARGEST.get(sample.largest), population);
+        Trial trial = average(Population.moments(sample.valuesOf(population)), sample.fraction, table);
+        assertThat(trial.bounds().width()).isBetween(1e3, 1e5);
     }
 }

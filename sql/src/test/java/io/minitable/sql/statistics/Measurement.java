@@ -1,14 +1,12 @@
 package io.minitable.sql.statistics;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 
 /**
  * How an estimate and its interval did over many samples.
@@ -19,36 +17,55 @@ import java.util.stream.Stream;
  * @param normalCoverage the coverage of the plain normal interval, where there is one
  * @param width the median width, relative to that interval's
  */
-record Measurement(double coverage, double open, double error, double normalCoverage, double width) {
-    private static final int MOST_TRIALS = 4_000;
-    private static final int ROWS_TO_DRAW = 10_000_000;
+record Measurement(double coverage, double open, double error, double normalCoverage, double width, int trials) {
+    private static final double LEAST_COVERAGE = 0.93;
+    private static final double MOST_COVERAGE = 0.99;
+    private static final double MOST_WIDTH = 2;
 
-    private static final Map<Draw, List<int[]>> SAMPLES = new ConcurrentHashMap<>();
-
-    private record Draw(long seed, double fraction) {}
+    enum Miss {
+        /** It holds the truth less than 93% of the time. */
+        FALSE,
+        /** It holds it more than 99% of the time. */
+        CAUTIOUS,
+        /** It is more than twice as wide as the normal interval, and that one holds. */
+        WIDE
+    }
 
     /** One sample's answer. {@code standardError} is NaN where there is no normal interval. */
     record Trial(double estimate, Bounds bounds, double standardError) {}
 
-    static Measurement of(Population population, double fraction, double truth, Function<double[], Trial> estimator) {
-        List<Trial> trials =
-                SAMPLES.computeIfAbsent(new Draw(population.samplingSeed(), fraction), Measurement::draw).stream()
-                        .map(rows -> estimator.apply(population.pick(rows)))
-                        .toList();
+    static Measurement of(double fraction, double truth, Function<Sample, Trial> estimator) {
+        List<Trial> trials = Sample.many(fraction).stream().map(estimator).toList();
         return new Measurement(
                 share(trials, trial -> trial.bounds.holds(truth)),
                 share(trials, trial -> Double.isInfinite(trial.bounds.width())),
                 median(trials, trial -> Math.abs(trial.estimate / truth - 1)),
                 share(trials, trial -> Math.abs(trial.estimate - truth) <= Bounds.Z * trial.standardError),
-                median(trials, trial -> trial.bounds.width() / (2 * Bounds.Z * trial.standardError)));
+                median(trials, trial -> trial.bounds.width() / (2 * Bounds.Z * trial.standardError)),
+                trials.size());
     }
 
-    private static List<int[]> draw(Draw draw) {
-        double fraction = draw.fraction();
-        var random = new SplittableRandom(draw.seed());
-        return Stream.generate(() -> Population.sampleRows(fraction, random))
-                .limit(Math.min(MOST_TRIALS, (long) (ROWS_TO_DRAW / fraction / Population.ROWS)))
-                .toList();
+    /** The ways in which it misses the target by more than chance, which is two standard errors of so many trials. */
+    Set<Miss> misses() {
+        Set<Miss> misses = EnumSet.noneOf(Miss.class);
+        if (coverage < LEAST_COVERAGE - chance(LEAST_COVERAGE)) {
+            misses.add(Miss.FALSE);
+        }
+        if (coverage > MOST_COVERAGE + chance(MOST_COVERAGE)) {
+            misses.add(Miss.CAUTIOUS);
+        }
+        if (isWide()) {
+            misses.add(Miss.WIDE);
+        }
+        return misses;
+    }
+
+    private boolean isWide() {
+        return normalCoverage >= LEAST_COVERAGE && width > MOST_WIDTH;
+    }
+
+    private double chance(double share) {
+        return 2 * Math.sqrt(share * (1 - share) / trials);
     }
 
     private static double share(List<Trial> trials, Predicate<Trial> test) {
@@ -63,7 +80,7 @@ record Measurement(double coverage, double open, double error, double normalCove
     public String toString() {
         String cell = String.format(
                 Locale.ROOT, error < 0.1 ? "±%.1f%%, %.1f%%" : "±%.0f%%, %.1f%%", 100 * error, 100 * coverage);
-        if (normalCoverage >= 0.93 && width > 2 && open < 0.5) {
+        if (isWide() && Double.isFinite(width)) {
             cell += String.format(Locale.ROOT, ", %.1f× wide", width);
         }
         return open < 0.005 ? cell : cell + String.format(Locale.ROOT, " (%.0f%% open)", 100 * open);

@@ -1,32 +1,27 @@
 package io.minitable.sql.statistics;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 
-/** A column of a million rows, sorted, from which Bernoulli samples are drawn. */
+/** A column of a million rows, sorted, and what SQL would compute from samples of it. */
 final class Population {
     static final int ROWS = 1_000_000;
 
-    private final long samplingSeed;
     private final double[] values;
     private final double sum;
 
-    Population(long seed, long samplingSeed, ToDoubleFunction<RandomGenerator> distribution) {
-        this.samplingSeed = samplingSeed;
+    Population(long seed, ToDoubleFunction<RandomGenerator> distribution) {
         var random = new SplittableRandom(seed);
         values = DoubleStream.generate(() -> distribution.applyAsDouble(random))
                 .limit(ROWS)
                 .sorted()
                 .toArray();
         sum = Arrays.stream(values).sum();
-    }
-
-    long samplingSeed() {
-        return samplingSeed;
     }
 
     double sum() {
@@ -48,14 +43,24 @@ final class Population {
         return picked;
     }
 
-    /** Each row with this probability, in order. */
-    static int[] sampleRows(double fraction, RandomGenerator random) {
-        IntStream.Builder rows = IntStream.builder();
-        double meanGap = -1 / Math.log1p(-fraction);
-        for (long row = -1; (row += 1 + (long) (meanGap * random.nextExponential())) < ROWS; ) {
-            rows.add((int) row);
+    /** What shards answer to a survey. */
+    static Histogram histogram(double[] sorted) {
+        List<Histogram.Bin> bins = new ArrayList<>();
+        for (int start = 0, end = 0; start < sorted.length; start = end) {
+            double edge = outerEdge(sorted[start]);
+            double sum = 0;
+            for (; end < sorted.length && outerEdge(sorted[end]) == edge; end++) {
+                sum += sorted[end];
+            }
+            bins.add(new Histogram.Bin(edge, end - start, sum));
         }
-        return rows.build().toArray();
+        return new Histogram(bins);
+    }
+
+    private static double outerEdge(double value) {
+        double octaves = Math.log(Math.abs(value)) / Math.log(2);
+        return Math.signum(value)
+                * Math.pow(2, Math.ceil(Histogram.BINS_PER_OCTAVE * octaves) / Histogram.BINS_PER_OCTAVE);
     }
 
     static Moments moments(double[] sorted) {

@@ -1,0 +1,113 @@
+package io.minitable.sql.statistics;
+
+import io.minitable.sql.statistics.TableTail.Excess;
+
+/**
+ * The bounds of a sum and of an average.
+ *
+ * <p>The normal interval fails on skewed values because the sample usually lacks the largest ones, and then looks both
+ * low and precise. So each side is shifted for skewness, and reaches as far as the farther of two accounts of what is
+ * missing. One is an {@link UnseenValue} guessed from the sample, which holds for a group whose tail is its own. The other
+ * is what the {@link TableTail} has beyond the sample's extreme, which holds for outliers that leave no sign.
+ *
+ * @param fraction of the rows that are sampled
+ * @param table the tail of the side that is asked for
+ */
+public record Amounts(Moments values, double fraction, TableTail table) {
+    private static final double SKEW_SHIFT = 0.75;
+
+    /** A side with no tail is drawn in further when values are few, or it would hardly ever be wrong. */
+    private static final double BARE_SIDE_SHIFT = 1.2;
+
+    /** So few values of a long tail look like those of a short one, so the side to which they lean is left open. */
+    private static final double FEW_VALUES = 20;
+
+    /** The normal quantile that leaves all 5% on one side. */
+    private static final double ONE_SIDED_Z = 1.644854;
+
+    /** Three values of a kind are expected before a sample lacks them only 5% of the time. */
+    private static final double LACKING = 3;
+
+    /** What the score interval of a proportion adds for a kind of value that was seen: half the square of Z. */
+    private static final double UNDERCOUNTED = 2;
+
+    public double sumLow() {
+        Amounts mirrored = mirrored();
+        double low = -mirrored.unclippedSumHigh();
+        // Values of one sign are taken to go on that way, so what was seen is a bound in itself.
+        return values.min() >= 0 && mirrored.staysBelowZero() ? Math.max(low, values.sum()) : low;
+    }
+
+    public double sumHigh() {
+        return values.max() < 0 && staysBelowZero() ? Math.min(unclippedSumHigh(), values.sum()) : unclippedSumHigh();
+    }
+
+    public double averageLow() {
+        Amounts mirrored = mirrored();
+        double low = -mirrored.averageHigh();
+        return values.min() >= 0 && mirrored.staysBelowZero() ? Math.max(low, 0) : low;
+    }
+
+    public double averageHigh() {
+        double count = values.count();
+        double deviations = values.squaredDeviations();
+        double variance = deviations == 0 ? 0 : deviations * count / (count - 1);
+        double skew = deviations == 0
+                ? 0
+                : Math.clamp(values.cubedDeviations() / deviations, -values.below(), values.above());
+        boolean isOtherSideOpen = count < FEW_VALUES && values.below() > values.above();
+        double step = isOtherSideOpen && values.max() <= 0 ? 0 : values.above();
+        // Values that are all the same, as of a flag that is nearly always set, say nothing of how far others may lie.
+        boolean isOpen = values.min() == values.max() || (count < FEW_VALUES && values.above() > values.below());
+        double unseen = isOpen ? Double.POSITIVE_INFINITY : UnseenValue.IN_AVERAGE.addition(values, step);
+        double spread = (isOtherSideOpen ? ONE_SIDED_Z : Bounds.Z) * Math.sqrt(variance);
+        double reach = ownReach(spread, skew, values.max(), step, unseen);
+        Excess excess = table.beyond(values.max(), count, fraction);
+        if (excess.total() > values.above()) {
+            reach = Math.max(reach, tableReach(excess, variance, skew));
+        }
+        return Math.min(values.mean() + Math.sqrt(1 - fraction) * reach / count, ceiling());
+    }
+
+    private double unclippedSumHigh() {
+        double skew = values.squares() == 0 ? 0 : values.cubes() / values.squares();
+        double step = Math.max(0, values.max());
+        double spread = Bounds.Z * Math.sqrt(values.squares());
+        double reach = ownReach(spread, skew, step, step, UnseenValue.IN_SUM.addition(values, step));
+        Excess excess = table.beyond(step, values.count(), fraction);
+        if (excess.total() > step) {
+            // Each sampled row brings its share of the excess, and the number of rows is a matter of chance too.
+            double perRow = excess.total() / values.count();
+            double variance = values.squares() + perRow * (2 * values.sum() + excess.total());
+            reach = Math.max(reach, tableReach(excess, Math.max(0, variance), skew));
+        }
+        return (values.sum() + Math.sqrt(1 - fraction) * reach) / fraction;
+    }
+
+    /** How far above the sample's total the truth may lie, if its values reach the edge, where one adds the step. */
+    private double ownReach(double spread, double skew, double edge, double step, double unseen) {
+        double headroom = Math.max(0, ceiling() - edge);
+        double possible =
+                headroom > 0 || step > 0 ? Math.min(unseen, LACKING * headroom + UNDERCOUNTED * step) : unseen;
+        double shiftWeight = step > 0 ? 1 : 1 + BARE_SIDE_SHIFT / Math.sqrt(Math.max(1, values.nonZero()));
+        return Math.max(0, Math.hypot(spread, possible) + shiftWeight * SKEW_SHIFT * skew);
+    }
+
+    private static double tableReach(Excess excess, double variance, double skew) {
+        return excess.total() + Bounds.Z * Math.sqrt(variance + excess.variance()) + SKEW_SHIFT * skew;
+    }
+
+    /** A group may have a value that a smaller survey lacks. */
+    private double ceiling() {
+        double ceiling = table.ceiling(values.count());
+        return ceiling >= values.max() ? ceiling : Double.POSITIVE_INFINITY;
+    }
+
+    private boolean staysBelowZero() {
+        return table.beyond(0, values.count(), fraction).total() == 0;
+    }
+
+    private Amounts mirrored() {
+        return new Amounts(values.mirrored(), fraction, table);
+    }
+}
