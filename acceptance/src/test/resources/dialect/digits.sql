@@ -15,3 +15,39 @@ select avg(amount), stddev(amount), coalesce(avg(amount), 0) from vacant
 select url, bytes / 1024.0 / 1024 from docs order by bytes desc nulls last, url limit 5
 select 1 / 3.0, 2 / 3.0 * 3, 0 / 7.0, 10000 / 2.0, 1e30 / 7, 1e-20 / 3, 123456789012345678901234567890123456789012 + 1
 select trim_scale(n), trim_scale(n / 4) from mixed order by id
+SELECT sku, SUM(CASE WHEN state = 'refunded' AND qty = 6 THEN price ELSE 0.0 END) AS s FROM sales GROUP BY 1 ORDER BY 1
+select count(*) from sales where qty / 3.0 * 3 = qty
+select count(*) from sales where qty / 3.0 * 3 < qty
+select count(distinct price / 10 * 3), count(distinct price / 100 + qty / 10.0) from sales
+select price / 100 + qty / 10.0 k, count(*) from sales group by 1 order by 2 desc, 1 limit 10
+select id, rank() over (order by price / 100 + qty / 10.0) from sales order by 1 limit 300
+select 'avg ' || avg(qty) || ', share ' || 100.0 * count(shipped) / count(*), (count(shipped)::numeric / count(*) * 100)::text from sales
+select k, v from (select count(*) n, sum(qty) q, sum(price) p from sales) t, lateral (values ('n', n), ('q', q), ('p', p)) x(k, v) order by 1
+select * from (values ('free', 0), ('pro', 9.99), ('team', 29.5)) r(plan, fee) order by 1
+select 'n' k, count(*) v from sales union select 'p', sum(price) from sales order by 1
+select plan, sum(fee) from accounts join (values ('free', 0), ('pro', 9.99), ('team', 29.5)) r(plan, fee) using (plan) group by 1 order by 1
+select case plan when 'free' then 0 when 'pro' then 9.99 else 29.5 end fee, count(*) from accounts group by 1 order by 1
+select id, sum(case when seats > 7 then mrr else 0 end) over (order by id) from terms order by id limit 12
+select count(*) filter (where price / 3 * 3 = price), count(*) filter (where price / 7 * 7 < price), count(*) filter (where qty / 10.0 + qty / 5.0 - qty * 3 / 10.0 > 0), count(*) filter (where qty / 3.0 in (1, 1 / 3.0, 0.66666666666666666667)), count(*) filter (where qty / 3.0 is distinct from 0.33333333333333333333), count(nullif(qty / 3.0 * 3 - qty, 0)) from sales
+select floor(qty / 3.0 * 3) b, ceil(qty / 7.0 * 7), sign(qty / 3.0 * 3 - qty), (qty / 3.0 * 1.5)::int, count(*), sum(round(price / 3 * 1.5, 2)), sum(trunc(price / 7 * 7, 2)) from sales group by 1, 2, 3, 4 order by 1, 2, 3, 4
+select qty / 3.0 k, state, grouping(qty / 3.0, state), count(*), sum(qty / 3.0 * 0)::int from sales group by rollup (1, 2) order by 3, 1, 2
+select k * 2, n from (select - qty / 3.0 + 1 k, count(*) n from sales group by 1) t where k > -1 / 3.0 order by k desc
+select qty / 4.0 from sales union select seats / 8.0 from terms order by 1
+select count(*) from sales s join terms t on s.qty / 3.0 * 3 = t.seats and s.account_id = t.account_id
+select s.id, t.id from sales s left join terms t on s.qty / 3.0 * 3 = t.seats and s.account_id = t.account_id order by 1, 2 limit 200
+select id from sales order by qty / 3.0 * 3 - qty, id limit 30
+select distinct on (qty / 10.0 + 0.1) id, qty / 10.0 + 0.1 from sales order by qty / 10.0 + 0.1, id
+select string_agg(sku, ',' order by cost / 3 * 3 - cost, sku) from products
+select sku, (select count(*) from sales s where s.sku = p.sku and s.price / 3 > p.cost / 7) from products p order by 1
+select sku from products p where exists (select from sales s where s.sku = p.sku and price / 3 * 3 < price and qty = 6) order by 1
+select sku, avg(qty) from sales group by 1 having avg(qty) * 3 >= 9 or avg(price) > (select avg(price) from sales) order by avg(qty) desc, 1 limit 10
+select (price / 3 + 1)::text, least(qty / 3.0 * 3, qty)::text, greatest(discount, 0.1, null), coalesce(discount, 0)::text, to_char(qty / 3.0 * 1.5, '9'), concat(price / 4), to_json(price / 8), least(discount, null) from sales order by id limit 50
+select state, avg(price)::text, coalesce(sum(price) filter (where qty > 9), 0)::text, stddev(qty)::text from sales group by 1 order by 1
+select account_id, sum(price * (1 - coalesce(discount, 0))), sum(case when qty > 4 then price else 0 end) / count(*), min(greatest(price - 50, 0)), max(least(price, 20)) from sales group by 1 order by 1
+select id, lag(mrr, 1, 0) over w, nth_value(mrr / 3, 2) over w, min(case when seats > 5 then mrr else 1000 end) over (w rows 1 preceding), lead(mrr / 3, 2, 1.5) over w from terms window w as (order by id) order by 1
+select 1 union all select 2.5 union all select 3.25 order by 1
+select * from (values (1), (2.50), (null), (1 / 3.0)) v order by 1
+select 1 intersect select 1.00
+select qty from sales except select 2.5 order by 1
+select count(*) from sales where qty / 3.0 * 3 in (select seats from terms)
+select id from mixed where round(n, s) > 1 order by id

@@ -87,3 +87,10 @@ select ok, avg(1e308::float8 + id) from mixed group by 1
 select sum(1e308::float8 + id) over (order by id) from mixed
 select (w / 0.0000001 * 7)::numeric(5,2) from mixed
 select avg(i) / 0 from mixed
+select '{"a": 1'::jsonb ->> 'a'
+select '[1,]'::json
+select '"\u0000"'::jsonb
+select '"\ud83d"'::jsonb
+select jsonb_array_length('{}')
+select ('"1"'::jsonb)::int
+select '1'::jsonb - 'a'

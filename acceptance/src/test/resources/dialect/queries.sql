@@ -234,3 +234,14 @@ select j::jsonb ? 'a', j::jsonb -> 'a' ? 'x', jsonb_typeof(j::jsonb), json_typeo
 select e, value, e.*, json_array_length(j::json -> 'a') from (values ('{"a": [1.50, "x", null, true]}'), ('{"a": []}'), ('{}'), (null)) v(j), json_array_elements_text(j::json -> 'a') e
 select json_object_agg(code, rtl order by code) from langs
 select justify_days(i::interval) from (values ('35 days'), ('1 mon -1 day'), ('-1 mon 45 days 30 hours'), ('-65 days 2 hours')) v(i)
+select count(*) from terms a join terms b on a.account_id = b.account_id and a.id < b.id and (a.starts, a.ends) overlaps (b.starts, b.ends)
+select id, (starts, ends) overlaps (date '2024-06-01', interval '1 month'), (ends, starts) overlaps ('2024-06-01', '2024-06-01') from terms order by 1
+select to_char(at, 'TMMonth YYYY'), to_char(at, 'FMMonth FMDDth, YYYY'), to_char(at, 'IYYY-"W"IW') from hits order by account_id, at limit 5
+select to_date(to_char(placed, 'IYYY-IW'), 'IYYY-IW') w, count(*) from sales group by 1 order by 1
+select regexp_substr(path, 'utm_medium=(\w+)', 1, 1, 'i', 1), count(*) from hits group by 1 order by 1
+select array_agg(distinct plan), array_remove(array_agg(distinct country), null), array_positions(array_agg(plan order by id), 'team') from accounts
+select (a, b) overlaps (c, d) from (values (date '2024-01-01'), ('2024-01-02'), ('2024-01-03'), (null)) w(a), (values (date '2024-01-01'), ('2024-01-02'), ('2024-01-03'), (null)) x(b), (values (timestamp '2024-01-01'), ('2024-01-02'), ('2024-01-03'), (null)) y(c), (values (date '2024-01-01'), ('2024-01-02'), ('2024-01-03'), (null)) z(d) order by a, b, c, d
+select 'now'::timestamptz = now(), 'today'::date = current_date, clock_timestamp() >= now(), length(clock_timestamp()::text) > 20, date_trunc('hour', clock_timestamp())::text like '%:00:00+%'
+select count(*) from sales where extract(second from date_trunc('hour', now() - random() * interval '3 days')) <> 0
+select regexp_substr(agent, '\d+', 1, 2), regexp_substr(agent, '(z)?curl', 1, 1, '', 1), regexp_substr(agent, 'CURL', 1, 1, 'i', 1), regexp_substr(agent, 'c', 1, 1, '', 2) from hits group by agent order by agent
+select string_to_array(tags, ',', 'a'), array_ndims(string_to_array(tags, ',')), array_positions(string_to_array(tags, ','), 'a'), date_add(signed_up, '1 month'), to_char(signed_up, 'TMMonth TMdy TMDAY') from accounts order by id limit 6

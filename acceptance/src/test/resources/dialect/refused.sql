@@ -1,6 +1,5 @@
 -- PostgreSQL answers each line. Minitable could not give the same answer, and must refuse with 0A000.
-select (n / 3 + 1)::text from mixed
-select id from mixed where round(n, s) > 1
+select (ln(abs(n) + 2) + 1)::text from mixed
 select t ~ v from mixed
 select t ~ '(a)\1' from mixed
 select t ~ 'a(?=b)' from mixed
@@ -30,6 +29,7 @@ select substring(t from '(a|ab)(c|bcd)') from mixed
 select substring(t from '(a+c?)+') from mixed
 select substring(t from 'c?(?:a?)([ab].)?') from mixed
 select regexp_match(t, '^(a?b?(?:ac)?)(.*)') from mixed
-select '{"a": 1, "a": 2}'::jsonb ->> 'a'
-select '[1e3]'::jsonb ->> 0
 select regexp_match(t, '(.??c*)?$') from mixed
+with recursive g(n, v) as (select 1, 100.0 union all select n + 1, v * 1.05 from g where n < 6) select * from g order by 1
+select jsonb_agg(distinct props::jsonb) from hits
+select json_agg(e) from (select null::int) e

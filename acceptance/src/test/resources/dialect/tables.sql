@@ -4,3 +4,8 @@ create table orders (region varchar(8), day date, seq integer, customer uuid, am
 create table links (url text primary key, inbound integer, rank real)
 create table langs (code text primary key, name text, rtl boolean)
 create table vacant (id bigint primary key, label text, amount numeric(8,2))
+create table accounts (id bigint primary key, email text not null, full_name text, country varchar(2), plan text, signed_up timestamptz, birthday date, tags text, is_staff boolean, referrer bigint)
+create table hits (account_id bigint, at timestamptz, kind text, path text, agent text, props text, ms integer, ip text, primary key (account_id, at))
+create table sales (id uuid primary key, account_id bigint, sku text, qty integer, price numeric(10,2), discount numeric(5,4), fx double precision, state text, placed timestamp, shipped timestamp)
+create table products (sku text primary key, title text, category text, cost numeric(10,2), weight real)
+create table terms (id integer primary key, account_id bigint, starts date, ends date, mrr numeric(9,2), seats smallint)

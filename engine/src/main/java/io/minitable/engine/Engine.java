@@ -1,5 +1,6 @@
 package io.minitable.engine;
 
+import io.minitable.engine.function.JavaFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -57,6 +58,7 @@ public final class Engine implements AutoCloseable {
             var connection = new DuckDBDriver().connect("jdbc:duckdb:", options(spill, memoryBytes, threads));
             var engine = new Engine((DuckDBConnection) connection, home);
             engine.lockDown(files);
+            JavaFunction.defineAll(connection);
             unlinkUnpackedLibrary();
             return engine;
         } catch (IOException e) {

@@ -10,6 +10,7 @@ import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.GatewayMeters;
 import io.minitable.gateway.statement.KeyLocks;
 import io.minitable.gateway.statement.MemoryBudget;
+import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.gateway.wire.SqlServer;
@@ -51,6 +52,7 @@ public final class GatewayRole implements Role {
                         environment.meters()),
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, environment.meters()),
                 new KeyLocks(),
+                new OpenSessions(),
                 meters);
         sessions = new SessionRegistry(
                 services, new Login(services, security), settings.count("gateway.max_sessions", 1000));

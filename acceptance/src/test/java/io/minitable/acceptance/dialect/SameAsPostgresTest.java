@@ -31,8 +31,9 @@ import org.postgresql.PGConnection;
 
 /** Puts the same rows into a cluster and into a real PostgreSQL, and asks both the same queries. */
 class SameAsPostgresTest {
-    /** The table "langs" has no sample, so it is read whole beside the others. */
-    private static final List<String> SAMPLED_TABLES = List.of("mixed", "docs", "orders", "links", "vacant");
+    /** The tables "langs" and "products" have no sample, so they are read whole beside the others. */
+    private static final List<String> SAMPLED_TABLES =
+            List.of("mixed", "docs", "orders", "links", "vacant", "accounts", "hits", "sales", "terms");
 
     private static final Pattern SAMPLED_SCAN = Pattern.compile(
             "\\b(?:" + String.join("|", SAMPLED_TABLES) + ")\\b(?<!'docs|'orders)(?: (?!on\\b)[a-z]{1,2}\\b)?");
@@ -85,7 +86,9 @@ class SameAsPostgresTest {
                             "call minitable.split_tablet('docs', 'jp.')",
                             "call minitable.split_tablet('mixed', '40')",
                             "call minitable.split_tablet('orders', 'south')"));
-            copy(reference, "select * from langs", minitable, "langs");
+            for (String table : List.of("langs", "products")) {
+                copy(reference, "select * from " + table, minitable, table);
+            }
             execute(reference, List.of("create schema sampled"));
             for (String table : SAMPLED_TABLES) {
                 copy(reference, "select * from " + table, minitable, table);
@@ -173,7 +176,26 @@ class SameAsPostgresTest {
     @ParameterizedTest
     @EnumSource
     void numericsHaveTheSameDigits(Reading reading) throws IOException, SQLException {
-        assertThat(ask(reading, lines("digits"))).allSatisfy(outcome -> {
+        assertSameText(reading, lines("digits"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void jsonHasTheSameText(Reading reading) throws IOException, SQLException {
+        assertSameText(reading, lines("json"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void randomQuotientsAreComparedGroupedAndSortedByAllTheirDigits(Reading reading) throws SQLException {
+        var quotients = new RandomQuotients(SEED * 31 + reading.name().hashCode());
+        assertSameText(
+                reading,
+                Stream.generate(quotients::next).limit(RANDOM_QUERIES / 2).toList());
+    }
+
+    private static void assertSameText(Reading reading, List<String> queries) throws SQLException {
+        assertThat(ask(reading, queries)).allSatisfy(outcome -> {
             assertThat(outcome.difference()).isEmpty();
             assertThat(outcome.actual.rows()).as(outcome.sql).isEqualTo(outcome.expected.rows());
         });
@@ -227,8 +249,8 @@ class SameAsPostgresTest {
     }
 
     @Test
-    void theClockAdvancesInsideATransaction() throws SQLException {
-        String sql = "select statement_timestamp() > now(), clock_timestamp() > now()";
+    void onlyTheClockAdvancesInsideATransaction() throws SQLException {
+        String sql = "select statement_timestamp() > now(), clock_timestamp() > statement_timestamp(), 'now' = now()";
         try (Connection reference = postgres.connect();
                 Connection minitable = cluster.connect()) {
             execute(reference, List.of("begin", "select 1"));

@@ -12,6 +12,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,5 +155,34 @@ class SessionsTest {
     private static Sql logIn(String user, String password) throws SQLException {
         return new Sql(DriverManager.getConnection(
                 "jdbc:postgresql://127.0.0.1:" + TestCluster.shared().sqlPort() + "/minitable", user, password));
+    }
+
+    @Test
+    void aSessionIsStoppedByItsOwnUserOrByAnAdmin() throws Exception {
+        sql.run("CREATE ROLE s_stranger LOGIN");
+        String url = sql.connection().getMetaData().getURL().replaceFirst("\\?.*", "");
+        try (Sql target = Sql.connect(0);
+                Sql stranger = new Sql(DriverManager.getConnection(url, "s_stranger", ""));
+                var sleeper = Executors.newSingleThreadExecutor()) {
+            String pid = target.rows("SELECT pg_backend_pid()");
+            String itsRow = " FROM pg_stat_activity WHERE pid = '" + pid + "'";
+            Future<?> sleep = sleeper.submit(() -> target.refuses("57014", "SELECT pg_sleep(600)"));
+            stranger.refuses("42501", "SELECT pg_cancel_backend(" + pid + ")");
+            await().atMost(TestCluster.PATIENCE).until(() -> {
+                sql.rows("SELECT pg_cancel_backend(pid)" + itsRow + " AND state = 'active'");
+                return sleep.isDone();
+            });
+            sleep.get();
+            assertThat(sql.rows("SELECT state" + itsRow)).isEqualTo("idle");
+            assertThat(stranger.rows("SELECT state IS NULL" + itsRow)).isEqualTo("t");
+
+            stranger.refuses("42501", "SELECT pg_terminate_backend(pid)" + itsRow);
+            assertThat(sql.rows("SELECT pg_terminate_backend(pid)" + itsRow)).isEqualTo("t");
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> sql.rows("SELECT count(*)" + itsRow).equals("0"));
+            assertThat(target.connection().isValid(0)).isFalse();
+            assertThat(sql.rows("SELECT pg_terminate_backend(" + pid + ")")).isEqualTo("f");
+            sql.refuses("0A000", "SELECT count(pg_terminate_backend(pid))" + itsRow);
+        }
     }
 }

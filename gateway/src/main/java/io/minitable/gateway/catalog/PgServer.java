@@ -6,7 +6,9 @@ import static io.minitable.gateway.statement.Rows.row;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.StartupSettings;
+import io.minitable.gateway.statement.OpenSessions.OpenSession;
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.SessionState;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.value.PgType;
@@ -16,7 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The part of pg_catalog that describes types, schemas, databases, users and settings. */
+/** The part of pg_catalog that describes types, schemas, databases, users, sessions and settings. */
 final class PgServer {
     private static final long FIRST_DATABASE_OID = 5;
     private static final long BUILT_IN_USER_OID = 10;
@@ -54,6 +56,10 @@ final class PgServer {
                     "usesysid oid, usename name, usesuper bool, usecreatedb bool=f, userepl bool=f",
                     PgServer::users),
             table(
+                    "pg_stat_activity",
+                    "pid int4, datname name, usename name, application_name text, backend_start timestamptz, state text",
+                    view -> Rows.map(view.services().sessions().all(), session -> activity(session, view.session()))),
+            table(
                     "pg_settings",
                     "name text, setting text, unit text, category text, short_desc text, context text=user, vartype text=string",
                     view -> Rows.map(
@@ -61,6 +67,22 @@ final class PgServer {
                             known -> row(known.name(), view.session().settings().get(known.name())))));
 
     private PgServer() {}
+
+    private static @Nullable Object[] activity(OpenSession session, SessionState asker) {
+        SessionState state = session.state();
+        String doing = switch (state.transaction().status()) {
+            case NO_BLOCK -> "idle";
+            case FAILED -> "idle in transaction (aborted)";
+            default -> "idle in transaction";
+        };
+        return row(
+                state.processId(),
+                state.database(),
+                state.user(),
+                session.application(),
+                session.start(),
+                !session.isControlledBy(asker) ? null : session.work().isRunning() ? "active" : doing);
+    }
 
     private static @Nullable Object[] type(PgType type) {
         return row(

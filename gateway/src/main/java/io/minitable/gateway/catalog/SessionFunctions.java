@@ -4,7 +4,9 @@ import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.SessionState;
+import io.minitable.gateway.statement.Signals;
 import io.minitable.sql.bind.Routine;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,8 @@ final class SessionFunctions {
                         arguments -> (arguments.contains(true) ? view.visibleSchemas() : view.searchPath())
                                 .stream().map(Schema::sqlName).toList()));
             case "pg_backend_pid" -> constant(SqlType.INTEGER, session.processId());
+            case Signals.CANCEL, Signals.TERMINATE ->
+                throw Errors.unsupported(name + " here", "Make it the first column of the result, with one argument.");
             case "pg_is_in_recovery" -> constant(SqlType.BOOLEAN, false);
             case "pg_my_temp_schema" -> constant(SqlType.OID, 0L);
             case "pg_client_encoding" -> constant(SqlType.NAME, settings.get("client_encoding"));

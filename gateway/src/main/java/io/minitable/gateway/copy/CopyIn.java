@@ -21,7 +21,7 @@ import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.Utf8;
-import java.time.ZoneId;
+import java.time.Clock;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -91,9 +91,9 @@ public final class CopyIn {
     }
 
     private void readAll(RowReader reader, Formats formats, NewRows rows) {
-        ZoneId zone = context.session().settings().zone();
+        Clock clock = context.session().clock();
         InParallel<Line, Encoded> converter =
-                new InParallel<>(line -> encode(line, formats, zone, rows), row -> add(row, rows));
+                new InParallel<>(line -> encode(line, formats, clock, rows), row -> add(row, rows));
         for (Line line = read(reader, converter, true); line != null; line = read(reader, converter, false)) {
             converter.add(line, InParallel.sizeBytes(line.fields().toArray()) + defaultsBytes);
         }
@@ -114,7 +114,7 @@ public final class CopyIn {
         }
     }
 
-    private Encoded encode(Line line, Formats formats, ZoneId zone, NewRows rows) {
+    private Encoded encode(Line line, Formats formats, Clock clock, NewRows rows) {
         int field = NO_FIELD;
         try {
             requireAllFields(line.fields().size());
@@ -123,7 +123,7 @@ public final class CopyIn {
                 int position = positions.get(field);
                 Object value = line.defaulted().get(field)
                         ? defaults[position]
-                        : formats.decode(field, types.get(field), line.fields().get(field), zone);
+                        : formats.decode(field, types.get(field), line.fields().get(field), clock);
                 row[position] = table.schema().columns().get(position).coerce(value);
             }
             field = NO_FIELD;

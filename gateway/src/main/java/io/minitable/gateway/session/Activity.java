@@ -2,6 +2,7 @@ package io.minitable.gateway.session;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.sql.fetch.Cancellation;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,12 +11,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a session is running now, so that a cancel request, a time limit or a lost client can stop it. */
-final class Activity {
+final class Activity implements OpenSessions.Work {
     /** More than one while a statement reads a cursor. */
     private final Deque<Cancellation> running = new ArrayDeque<>();
 
     private long deadlineNanos;
     private boolean hasDeadline;
+    private volatile @Nullable MinitableException termination;
 
     /** Runs work that the cancellation can stop. A zero timeout is none. Nested work keeps the outer time limit. */
     <T extends @Nullable Object> T run(Cancellation cancellation, Duration timeout, Supplier<T> work) {
@@ -28,6 +30,7 @@ final class Activity {
     }
 
     private synchronized void enter(Cancellation cancellation, Duration timeout) {
+        requireAlive();
         if (running.isEmpty()) {
             hasDeadline = !timeout.isZero();
             deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -39,11 +42,32 @@ final class Activity {
         running.pop();
     }
 
+    /** Throws once the session has been terminated. */
+    void requireAlive() {
+        MinitableException reason = termination;
+        if (reason != null) {
+            throw reason;
+        }
+    }
+
     synchronized void check() {
+        requireAlive();
         running.forEach(Cancellation::check);
     }
 
-    synchronized void cancel(MinitableException reason) {
+    @Override
+    public synchronized boolean isRunning() {
+        return !running.isEmpty();
+    }
+
+    @Override
+    public synchronized void terminate(MinitableException reason) {
+        termination = reason;
+        cancel(reason);
+    }
+
+    @Override
+    public synchronized void cancel(MinitableException reason) {
         running.forEach(cancellation -> cancellation.cancel(reason));
     }
 

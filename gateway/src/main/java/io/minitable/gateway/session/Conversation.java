@@ -13,6 +13,7 @@ import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
+import java.time.Clock;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -135,11 +136,11 @@ final class Conversation {
         if (statement.columns() != null) {
             bind.resultFormats().requireFits(statement.columns().size(), "columns");
         }
-        ZoneId zone = session.settings().zone();
+        Clock clock = session.clock();
         List<@Nullable Object> values = new ArrayList<>(types.size());
         for (int i = 0; i < types.size(); i++) {
             values.add(bind.parameterFormats()
-                    .decode(i, types.get(i), bind.parameters().get(i), zone));
+                    .decode(i, types.get(i), bind.parameters().get(i), clock));
         }
         return new Portal(statement.statement(), new Parameters(types, values), bind.resultFormats(), statement);
     }

@@ -59,7 +59,9 @@ final class Session {
                 ? Duration.ZERO
                 : state.settings().idleTimeout();
         long startNanos = System.nanoTime();
+        activity.requireAlive();
         state.connection().whileWaiting(() -> {
+            activity.requireAlive();
             if (!limit.isZero() && System.nanoTime() - startNanos > limit.toNanos()) {
                 throw new SqlState("25P03").error("terminating connection due to idle-in-transaction timeout");
             }

@@ -76,6 +76,7 @@ public final class SessionRegistry implements Sessions {
         try {
             SessionState state = login.logIn(processId, connection, parameters);
             state.settings().reportChanges(connection.output()::parameterStatus);
+            services.sessions().add(state, entry.activity());
             connection.output().cancelKey(processId, entry.secret());
             new Session(services, state, entry.activity()).serve();
         } catch (Disconnected gone) {
@@ -84,6 +85,7 @@ public final class SessionRegistry implements Sessions {
             services.meters().countError(fatal.state());
             connection.output().fatal(fatal);
         } finally {
+            services.sessions().remove(processId);
             byProcessId.remove(processId);
             connection.close();
             checkDrained();

@@ -8,12 +8,17 @@ import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.TextValues;
 import java.util.List;
+import java.util.Optional;
 
 /** Queries and EXPLAIN, which the module {@code sql} binds and runs. */
 public final class Queries {
     private Queries() {}
 
     public static Plan plan(Query query, Parameters parameters, StatementContext context) {
+        Optional<Plan> signalling = Signals.plan(query, parameters, context);
+        if (signalling.isPresent()) {
+            return signalling.get();
+        }
         BoundQuery bound = Binder.bindQuery(query, context.namespace(), parameters);
         return new Plan(
                 bound.parameterTypes(),

@@ -13,4 +13,5 @@ public record Services(
         SpoolSpace spools,
         MemoryBudget memory,
         KeyLocks keyLocks,
+        OpenSessions sessions,
         GatewayMeters meters) {}

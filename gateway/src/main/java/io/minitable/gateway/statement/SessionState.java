@@ -5,6 +5,7 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.sql.execute.SeenWatermark;
+import java.time.Clock;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +22,11 @@ public record SessionState(
         Transaction transaction,
         SeenWatermark seenWatermark,
         Connection connection) {
+
+    /** Stands at the start of the transaction, in the session's time zone. */
+    public Clock clock() {
+        return Clock.fixed(transaction.start(), settings.zone());
+    }
 
     public void notice(String message) {
         String level = settings.get(KnownSettings.MIN_MESSAGES);

@@ -8,6 +8,7 @@ import io.minitable.sql.value.BinaryValues;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import io.minitable.sql.value.Utf8;
+import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,11 @@ public record Formats(List<Boolean> binary) {
         return !binary.isEmpty() && binary.get(binary.size() == 1 ? 0 : index);
     }
 
-    public @Nullable Object decode(int index, PgType type, byte @Nullable [] bytes, ZoneId zone) {
+    public @Nullable Object decode(int index, PgType type, byte @Nullable [] bytes, Clock clock) {
         if (bytes == null) {
             return null;
         }
-        return isBinary(index) ? BinaryValues.decode(type, bytes) : TextValues.parse(type, Utf8.decode(bytes), zone);
+        return isBinary(index) ? BinaryValues.decode(type, bytes) : TextValues.parse(type, Utf8.decode(bytes), clock);
     }
 
     public byte[][] encode(List<Table.Field> columns, @Nullable Object[] row, ZoneId zone) {

@@ -74,8 +74,8 @@ final class CallBinder {
         }
         String name = call.name().name();
         List<Scalar> arguments =
-                expressions.bindAll(name.equals("make_interval") ? intervalParts(call.arguments()) : call.arguments());
-        if (name.equals("random") || name.equals("gen_random_uuid")) {
+                name.equals("make_interval") ? expressions.bindAll(intervalParts(call.arguments())) : arguments(call);
+        if (Scalars.VOLATILE.contains(name)) {
             context.noteVolatileCall();
         }
         return arguments.size() == 1 ? unary(call.name(), arguments.getFirst()) : scalar(call.name(), arguments);
@@ -158,12 +158,8 @@ final class CallBinder {
             return call.over() == null ? function : window(function, call.over());
         };
         String name = call.name().name();
-        if (name.startsWith("json_") && call.distinct()) {
-            throw Errors.unsupported(name + " with DISTINCT");
-        } else if (name.equals("json_agg") && arguments.size() == 1) {
-            return JsonFunctions.aggregated(typing, arguments.getFirst(), fold);
-        } else if (name.equals("json_object_agg") && arguments.size() == 2) {
-            return JsonFunctions.aggregatedObject(typing, arguments, fold);
+        if (JsonFunctions.isAggregate(name, arguments)) {
+            return JsonFunctions.aggregated(typing, name, call.distinct(), arguments, fold);
         }
         return !call.distinct() && IntervalAggregates.covers(name, arguments)
                 ? IntervalAggregates.fromNumbers(name, arguments, fold)
@@ -240,7 +236,16 @@ final class CallBinder {
                 return List.of(typing.call("row key", expressions.bindAll(row.fields())));
             }
         }
-        return expressions.bindAll(call.arguments());
+        return arguments(call);
+    }
+
+    /** The functions that make JSON also take whole rows. */
+    private List<Scalar> arguments(Call call) {
+        boolean takesRows =
+                call.name().name().matches("(row_)?to_jsonb?|jsonb?_(agg|object_agg|build_array|build_object)");
+        return call.arguments().stream()
+                .map(takesRows ? expressions::valueOrJsonOfRow : expressions::bind)
+                .toList();
     }
 
     private static List<SortKey> orderOfDistinct(List<SortKey> order, List<Scalar> given, List<Scalar> coerced) {

@@ -39,6 +39,7 @@ final class ColumnNames {
             case Case choice -> strong(choice.otherwise());
             case Operator operator
             when operator.name().startsWith("[") -> strong(operator.operands().getFirst());
+            case Operator operator when operator.name().equals("overlaps") -> Optional.of("overlaps");
             case Subquery subquery ->
                 Optional.of(
                         subquery.kind() == SubqueryKind.SCALAR

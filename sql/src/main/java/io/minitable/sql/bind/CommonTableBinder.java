@@ -1,6 +1,7 @@
 package io.minitable.sql.bind;
 
 import io.minitable.core.SqlState;
+import io.minitable.sql.function.Typing;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Query.CommonTable;
@@ -65,10 +66,15 @@ final class CommonTableBinder implements CommonTableUse {
                     "a recursive query with two references to itself, or with its own WITH, ORDER BY or LIMIT");
         }
         List<SqlType> types = seed.values().stream().map(Scalar::type).toList();
-        if (!types.equals(queries.commonTypes("UNION", seed, step))) {
-            throw SqlState.DATATYPE_MISMATCH.error(
-                    "the recursive part of \"" + definition.name() + "\" needs wider types than its first part has",
-                    "Cast the first part; give a numeric a precision and scale in both parts.");
+        List<SqlType> needed = queries.commonTypes("UNION", seed, step);
+        if (!types.equals(needed)) {
+            boolean onlyInScale = Typing.kinds(seed.values())
+                    .equals(needed.stream().map(SqlType::kind).toList());
+            throw (onlyInScale ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.DATATYPE_MISMATCH)
+                    .error(
+                            "the recursive part of \"" + definition.name()
+                                    + "\" needs wider types than its first part has",
+                            "Cast the first part; give a numeric a precision and scale in both parts.");
         }
         return Output.of(new Relation.Recursion(
                 name,

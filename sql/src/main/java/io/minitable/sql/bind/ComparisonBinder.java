@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
@@ -14,6 +15,7 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
@@ -68,6 +70,27 @@ final class ComparisonBinder {
             return new Constant(all, SqlType.BOOLEAN);
         }
         return conditions.size() == 1 ? conditions.getFirst() : typing.call(all ? "and" : "or", conditions);
+    }
+
+    /** Two periods overlap if they start together, or if the later start is before the end of the other. */
+    Scalar overlaps(Expression left, Expression right) {
+        List<Scalar> moments =
+                Stream.of(left, right).flatMap(period -> ends(period).stream()).toList();
+        SqlType common = typing.commonType("OVERLAPS", moments);
+        if (Coercions.category(common.kind()) != Coercions.Category.DATETIME) {
+            throw Builtins.undefined("overlaps", Typing.kinds(moments));
+        }
+        return typing.call(
+                "overlaps",
+                moments.stream().map(moment -> typing.convert(moment, common)).toList());
+    }
+
+    private List<Scalar> ends(Expression period) {
+        List<Scalar> ends = fields(period);
+        if (ends.size() != 2) {
+            throw Errors.syntax("each side of OVERLAPS must be a start and an end, or a start and a length");
+        }
+        return ends.getLast().type().is(PgType.INTERVAL) ? List.of(ends.getFirst(), typing.call("+", ends)) : ends;
     }
 
     Scalar in(InList list) {

@@ -4,6 +4,7 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Comparisons;
+import io.minitable.sql.function.JsonFunctions;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
 import io.minitable.sql.syntax.Errors;
@@ -142,6 +143,28 @@ final class ExpressionBinder {
         throw Errors.unsupported("counting the whole rows of a subquery", "Count one of its columns.");
     }
 
+    /** The expression's value, or if it names a table, the table's row as {@code json}. */
+    Scalar valueOrJsonOfRow(Expression expression) {
+        String table = switch (expression) {
+            case Star star -> star.table();
+            case ColumnName(List<String> parts)
+            when parts.size() == 1 && scope.isWholeRow(parts.getFirst()) -> parts.getFirst();
+            default -> null;
+        };
+        if (table == null) {
+            return bind(expression);
+        }
+        List<Named> columns = item(new Query.Item(new Star(table), null));
+        return JsonFunctions.row(
+                typing,
+                columns.stream()
+                        .flatMap(column -> Stream.of(Constant.text(column.name()), column.value()))
+                        .toList(),
+                columns.stream()
+                        .anyMatch(column -> column.value() instanceof Variable variable
+                                && !context.primaryKeyOf(variable).isEmpty()));
+    }
+
     private Scalar dispatch(Expression expression) {
         return switch (expression) {
             case Literal literal -> literal(literal);
@@ -197,9 +220,12 @@ final class ExpressionBinder {
             return comparisons().compare(name, operands.getFirst(), operands.getLast());
         }
         if (name.equals("overlaps")) {
-            throw Errors.unsupported("OVERLAPS", "Compare the ends: a_start < b_end AND b_start < a_end.");
+            return comparisons().overlaps(operands.getFirst(), operands.getLast());
         }
         List<Scalar> values = bindAll(operands);
+        if (name.equals("[]") && values.getFirst().type().is(PgType.JSONB)) {
+            return typing.call("jsonb_extract_path", values.getFirst(), typing.convert(values.getLast(), SqlType.TEXT));
+        }
         return switch (name) {
             case "and", "or", "not", "is true", "is false", "is unknown" ->
                 typing.call(

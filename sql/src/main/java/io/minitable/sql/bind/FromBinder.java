@@ -128,20 +128,12 @@ final class FromBinder {
                             .map(argument -> expressions.plain("FROM", argument))
                             .toList()));
         }
-        List<Expression> calls =
-                call.name().name().equals("unnest") && call.arguments().size() > 1
-                        ? call.arguments().stream()
-                                .<Expression>map(array -> Expression.Call.of("unnest", array))
-                                .toList()
-                        : List.of(call);
         Lifter sets = new Lifter(context, ArrayFunctions::returnsSet);
-        boolean namesItsColumn = call.name().name().endsWith("_array_elements_text");
         List<Named> columns = new ArrayList<>();
-        for (Scalar value : expressions.bindAll(calls)) {
-            columns.add(new Named(
-                    calls.size() > 1 ? "unnest" : namesItsColumn ? "value" : columnName,
-                    ExpressionBinder.requirePlain("FROM", sets.lift(value))));
+        for (Named column : columnsOf(call, columnName, expressions)) {
+            columns.add(column.withValue(ExpressionBinder.requirePlain("FROM", sets.lift(column.value()))));
         }
+        boolean hasOwnName = columns.size() == 1 && !columns.getFirst().name().equals(columnName);
         List<Binding> arrays = new ArrayList<>(sets.lifted());
         if (item.withOrdinality()) {
             Binding positions = positions(arrays);
@@ -154,9 +146,24 @@ final class FromBinder {
                                 : new Relation.Unnest(Relation.Values.ONE_ROW, arrays),
                         columns)
                 .project(context));
-        return namesItsColumn && !columnName.equals("value")
-                ? output.withHidden(columnName, output.values().getFirst())
-                : output;
+        return hasOwnName ? output.withHidden(columnName, output.values().getFirst()) : output;
+    }
+
+    /** The column is named by the alias, unless the function has names of its own. */
+    private List<Named> columnsOf(Expression.Call call, String alias, ExpressionBinder expressions) {
+        String name = call.name().name();
+        if (name.equals("unnest") && call.arguments().size() > 1) {
+            return call.arguments().stream()
+                    .map(array -> new Named(name, expressions.bind(Expression.Call.of(name, array))))
+                    .toList();
+        } else if (name.matches("jsonb?_each(_text)?")) {
+            List<Scalar> object = expressions.bindAll(call.arguments());
+            return List.of(
+                    new Named("key", context.typing().call(name.replaceFirst("each.*", "object_keys"), object)),
+                    new Named("value", context.typing().call(name + " value", object)));
+        }
+        return List.of(
+                new Named(name.matches("jsonb?_array_elements(_text)?") ? "value" : alias, expressions.bind(call)));
     }
 
     private Binding positions(List<Binding> arrays) {

@@ -57,7 +57,7 @@ record Output(Relation relation, List<Named> columns) {
                 relation,
                 IntStream.range(0, types.size())
                         .mapToObj(index -> columns.get(index)
-                                .withValue(context.typing().convert(columns.get(index).value, types.get(index))))
+                                .withValue(context.typing().widen(columns.get(index).value, types.get(index))))
                         .toList());
     }
 

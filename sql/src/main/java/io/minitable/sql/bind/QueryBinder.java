@@ -139,7 +139,7 @@ final class QueryBinder {
                 rows.stream()
                         .map(row -> IntStream.range(0, width)
                                 .mapToObj(column -> context.typing()
-                                        .convert(
+                                        .widen(
                                                 row.get(column),
                                                 columns.get(column).type()))
                                 .toList())

@@ -50,7 +50,19 @@ record Scope(
                 return found.get();
             }
         }
-        throw tables.containsKey(name) ? Errors.unsupported("a whole row as a value") : Failures.noColumn(name);
+        throw isWholeRow(name) ? Errors.unsupported("a whole row as a value") : Failures.noColumn(name);
+    }
+
+    /** Whether the name is that of a table and of no column. */
+    boolean isWholeRow(String name) {
+        boolean isTable = false;
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (find(scope.columns, name).isPresent()) {
+                return false;
+            }
+            isTable |= scope.tables.containsKey(name);
+        }
+        return isTable;
     }
 
     List<Named> expandStar(@Nullable String table) {

@@ -12,17 +12,40 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Finds the recipe of an average, a variance or a standard deviation, from exact counts and sums of the same rows.
+ * Finds the recipe of an aggregate from other aggregates of the same rows: of an average, a variance or a standard
+ * deviation from exact counts and sums, and of a sum, a minimum or a maximum over mixed scales from those scales.
  *
  * @param beside computes another aggregate beside the original
  */
-record AggregateRecipes(Aggregate original, Function<Aggregate, Scalar> beside) {
+record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggregate, Scalar> beside) {
     /** The squares of more digits could overflow as they are added up. */
     private static final int MAX_SQUARED_DIGITS = 14;
 
     private static final long BILLION = 1_000_000_000;
 
     Optional<Scalar> find() {
+        return original.type().isFixedNumeric() ? overMixedScales() : quotient();
+    }
+
+    /** A sum has the largest scale of its addends, and a minimum or a maximum has its own. */
+    private Optional<Scalar> overMixedScales() {
+        return switch (original.name()) {
+            case "sum" ->
+                source.mixedScale(value())
+                        .map(scale -> Recipe.rounded(beside.apply(original), like("max", scale, scale.type())));
+            case "min", "max" ->
+                source.mixedScale(value()).flatMap(_ -> source.recipe(value())).map(recipe -> {
+                    Scalar keyThenRecipe =
+                            new Scalar.Raw("{0} || '|' || {1}", List.of(Recipe.keyOf(recipe), recipe), SqlType.TEXT);
+                    return new Scalar.Raw(
+                            "split_part({0}, '|', 2)",
+                            List.of(like(original.name(), keyThenRecipe, SqlType.TEXT)), SqlType.TEXT);
+                });
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<Scalar> quotient() {
         if (!original.type().isFloatingNumeric()
                 || original.arguments().size() != 1
                 || !Numbers.isExact(value().type())) {

@@ -17,9 +17,12 @@ import java.util.Optional;
  * </pre>
  *
  * @param floatingColumns the names of the numerics that are left as doubles
+ * @param comparesDoubles whether such a numeric is compared, grouped or sorted
  */
-public record ExactDigits(Relation relation, List<String> floatingColumns) {
-    public static ExactDigits of(Relation query, Variables variables) {
+public record ExactDigits(Relation relation, List<String> floatingColumns, boolean comparesDoubles) {
+    public static ExactDigits of(Relation bound, Variables variables, boolean estimated) {
+        var comparisons = new CompareExactly(variables, estimated);
+        Relation query = comparisons.apply(bound);
         Project top =
                 query instanceof Project project ? project : new Project(query, Binding.passThrough(query.columns()));
         Relation rows = top.input();
@@ -35,7 +38,10 @@ public record ExactDigits(Relation relation, List<String> floatingColumns) {
             }
             columns.add(found.map(exact -> variables.bind(name, exact.recipe())).orElse(column));
         }
-        return new ExactDigits(columns.equals(top.bindings()) ? query : new Project(rows, columns), floating);
+        return new ExactDigits(
+                columns.equals(top.bindings()) ? query : new Project(rows, columns),
+                floating,
+                comparisons.comparesDoubles());
     }
 
     private static boolean isFloating(Binding column) {

@@ -9,6 +9,7 @@ import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.SetOperation;
+import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /**
  * Follows one column of a result down to where it is computed, and brings its operands up. The recipe is put together
@@ -31,7 +33,7 @@ final class RecipeSearch {
     /** A value that each of many nested queries uses twice would have a recipe of exponential length. */
     private static final int MAX_STEPS = 2_000;
 
-    private static final Set<String> NEIGHBOURS = Set.of("lag", "lead", "first_value", "last_value");
+    private static final Set<String> NEIGHBOURS = Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
     private final Variables variables;
     private int steps;
@@ -68,7 +70,11 @@ final class RecipeSearch {
             case Aggregation aggregation -> aggregated(aggregation, column);
             case Windowing windowing when !windowing.input().columns().contains(column) -> windowed(windowing, column);
             case Join join -> joined(join, column);
-            case SetOperation union when union.all() && union.operator() == SetOperator.UNION -> united(union, column);
+            case SetOperation union
+            when union.operator() == SetOperator.UNION ->
+                union.all() ? united(union, column) : column(asGroups(union), column);
+            case SetOperation some -> ofLeftRows(some, column);
+            case Values values -> listed(values, column);
             case Relation.Filter _, Relation.Sort _, Relation.Limit _, Relation.Unnest _, Windowing _ ->
                 column(relation.inputs().getFirst(), column)
                         .map(found -> new Found(relation.map(_ -> found.relation, scalar -> scalar), found.recipe));
@@ -89,34 +95,82 @@ final class RecipeSearch {
     }
 
     private Optional<Found> aggregated(Aggregation groups, Variable column) {
+        var source = new RecipeSource(this, groups.input());
         List<Binding> aggregates = new ArrayList<>(groups.aggregates());
-        return definition(aggregates, column)
-                .filter(value -> value instanceof Aggregate && !Scalars.isVolatile(value))
-                .flatMap(value -> new AggregateRecipes((Aggregate) value, other -> add(aggregates, other)).find())
+        Function<Aggregate, Scalar> beside = other -> add(aggregates, other);
+        return definition(groups.keys(), column)
+                .flatMap(source::mixedScale)
+                .map(scale -> Recipe.rounded(column, beside.apply(Scalars.aggregate("min", scale))))
+                .or(() -> definition(groups.aggregates(), column)
+                        .filter(value -> value instanceof Aggregate && !Scalars.isVolatile(value))
+                        .flatMap(value -> new AggregateRecipes((Aggregate) value, source, beside).find()))
                 .map(recipe -> new Found(
-                        new Aggregation(groups.input(), groups.keys(), groups.groupingSets(), aggregates), recipe));
+                        new Aggregation(source.rows(), groups.keys(), groups.groupingSets(), aggregates), recipe));
     }
 
     private Optional<Found> windowed(Windowing windowing, Variable column) {
+        var source = new RecipeSource(this, windowing.input());
         List<Binding> windows = new ArrayList<>(windowing.windows());
         Window window = (Window) definition(windows, column).orElseThrow();
-        Aggregate function = window.function();
-        if (Scalars.isVolatile(window)) {
+        Function<Aggregate, Scalar> beside = other -> add(windows, over(window, other));
+        return Optional.of(window.function())
+                .filter(_ -> !Scalars.isVolatile(window))
+                .flatMap(function -> NEIGHBOURS.contains(function.name())
+                        ? ofNeighbour(function, source).map(beside)
+                        : new AggregateRecipes(function, source, beside).find())
+                .map(recipe -> new Found(new Windowing(source.rows(), windows), recipe));
+    }
+
+    /** The same function of recipes. Its second argument is a distance, and its third another value. */
+    private static Optional<Aggregate> ofNeighbour(Aggregate function, RecipeSource source) {
+        List<Scalar> values = new ArrayList<>(function.arguments());
+        Scalar distance = values.size() > 1 ? values.remove(1) : null;
+        if (values.stream().allMatch(value -> source.recipe(value).isEmpty())) {
             return Optional.empty();
         }
-        // The third argument of lag and lead is another value.
-        if (NEIGHBOURS.contains(function.name()) && function.arguments().size() < 3) {
-            return of(windowing.input(), function.arguments().getFirst()).map(found -> {
-                List<Scalar> arguments = new ArrayList<>(function.arguments());
-                arguments.set(0, found.recipe);
-                Variable recipe = add(
-                        windows, over(window, Scalars.aggregate(function.name(), arguments.toArray(Scalar[]::new))));
-                return new Found(new Windowing(found.relation, windows), recipe);
-            });
+        return source.operands(values).map(recipes -> {
+            List<Scalar> arguments = new ArrayList<>(recipes);
+            if (distance != null) {
+                arguments.add(1, distance);
+            }
+            return Scalars.aggregate(function.name(), arguments.toArray(Scalar[]::new));
+        });
+    }
+
+    /** {@code INTERSECT} and {@code EXCEPT} yield rows of the left side, whose scale may be less than the column's. */
+    private Optional<Found> ofLeftRows(SetOperation some, Variable column) {
+        return column(some.left(), some.left().columns().get(some.columns().indexOf(column)))
+                .filter(_ -> column.type().isFixedNumeric())
+                .map(found -> Scales.of(found.recipe))
+                .filter(Scalar.Constant.class::isInstance)
+                .map(scale -> new Found(some, Recipe.rounded(column, scale)));
+    }
+
+    private Optional<Found> listed(Values values, Variable column) {
+        int position = values.columns().indexOf(column);
+        List<Scalar> cells =
+                values.rows().stream().map(row -> row.get(position)).toList();
+        var recipes = new ScalarRecipes(_ -> Optional.empty());
+        if (cells.stream().allMatch(cell -> recipes.of(cell).isEmpty())
+                || cells.stream()
+                        .anyMatch(cell -> Scalars.isVolatile(cell)
+                                || recipes.operand(cell).isEmpty())) {
+            return Optional.empty();
         }
-        return new AggregateRecipes(function, other -> add(windows, over(window, other)))
-                .find()
-                .map(recipe -> new Found(new Windowing(windowing.input(), windows), recipe));
+        Variable recipe = variables.create("recipe", SqlType.TEXT);
+        List<List<Scalar>> rows = values.rows().stream()
+                .map(row -> Trees.append(row, recipes.operand(row.get(position)).orElseThrow()))
+                .toList();
+        return Optional.of(new Found(new Values(Trees.append(values.columns(), recipe), rows), recipe));
+    }
+
+    /** A {@code UNION} as the groups of a {@code UNION ALL}. */
+    static Aggregation asGroups(SetOperation union) {
+        return new Aggregation(
+                new SetOperation(SetOperator.UNION, true, union.left(), union.right(), union.columns()),
+                Binding.passThrough(union.columns()),
+                List.of(),
+                List.of());
     }
 
     private static Window over(Window window, Aggregate function) {

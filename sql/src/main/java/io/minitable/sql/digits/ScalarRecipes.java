@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Finds the recipe of an expression. There is none if the engine's value has the right digits already, or if some part
@@ -22,7 +24,6 @@ import java.util.function.Function;
  * @param elsewhere finds the recipes of variables and subqueries
  */
 record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
-    private static final Scalar NULL = new Constant(null, SqlType.TEXT);
 
     Optional<Scalar> of(Scalar value) {
         if (!value.type().is(PgType.NUMERIC) && !value.type().isInteger()) {
@@ -35,14 +36,18 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
             case Cast cast -> cast(cast);
             case Call call when call.type().is(PgType.NUMERIC) -> call(call);
             case Scalar.Variable _, Scalar.Subquery _ -> elsewhere.apply(value);
-            default -> Optional.empty();
+            default -> Recipe.behind(value).filter(_ -> value.type().isFloatingNumeric());
         };
+    }
+
+    Optional<Scalar> operand(Scalar value) {
+        return of(value).or(() -> asOperand(value));
     }
 
     /** What stands for a value that has no recipe of its own inside another's, if it is exact. */
     static Optional<Scalar> asOperand(Scalar value) {
         if (Scalars.isNull(value)) {
-            return Optional.of(NULL);
+            return Optional.of(Recipe.NULL);
         }
         return Numbers.isExact(value.type()) ? Optional.of(Recipe.of(value)) : Optional.empty();
     }
@@ -52,13 +57,13 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
         SqlType to = cast.type();
         if (Numbers.isExact(from) && (to.isFloatingNumeric() || to.scale() > from.scale())) {
             // The binder made this cast. One that a user writes has rounded to its scale already.
-            return of(cast.value()).or(() -> asOperand(cast.value()));
+            return operand(cast.value());
         }
         if (to.isFloatingNumeric()) {
             return Optional.of(
                     Numbers.isNumber(from)
                             ? Recipe.sequence(Recipe.of(cast), Recipe.word("trim_scale"))
-                            : choice("case", List.of(Scalars.call("is null", cast), NULL, cast.value())));
+                            : choice("case", List.of(Scalars.call("is null", cast), Recipe.NULL, cast.value())));
         }
         return of(cast.value()).map(recipe -> {
             Scalar rounded = Recipe.sequence(recipe, Recipe.word(to.scale()), Recipe.word("round"));
@@ -71,7 +76,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
     private Optional<Scalar> call(Call call) {
         List<Scalar> arguments = call.arguments();
         return switch (call.name()) {
-            case "+", "-", "*", "/", "%", "abs", "sqrt", "trim_scale" ->
+            case "+", "-", "*", "/", "%", "abs", "sign", "sqrt", "trim_scale" ->
                 operator(call, call.name().equals("-") && arguments.size() == 1 ? "negate" : call.name());
             // The engine rounds a float's 15 digits exactly, and sooner than it prints them.
             case "round", "trunc", "floor", "ceil" ->
@@ -87,7 +92,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
                                 new Call("=", arguments, SqlType.BOOLEAN),
                                 new Constant(null, call.type()),
                                 arguments.getFirst()));
-            case "greatest", "least" -> branches(call, whicheverEquals(call));
+            case "greatest", "least" -> operands(call, arguments).map(recipes -> extreme(call, recipes));
             default -> Optional.empty();
         };
     }
@@ -97,13 +102,15 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
                 .map(recipes -> Recipe.sequence(Trees.append(recipes, Recipe.word(word))));
     }
 
-    private static List<Scalar> whicheverEquals(Call call) {
-        List<Scalar> parts = new ArrayList<>();
-        for (Scalar argument : call.arguments()) {
-            parts.add(new Call("=", List.of(call, argument), SqlType.BOOLEAN));
-            parts.add(argument);
-        }
-        return Trees.append(parts, new Constant(null, call.type()));
+    /** The operands that are not NULL, their count, and the operator. */
+    private static Scalar extreme(Call call, List<Scalar> recipes) {
+        List<Scalar> present = Stream.concat(Stream.of(Recipe.word(Recipes.SEPARATOR)), recipes.stream())
+                .toList();
+        Scalar count = Scalars.call("num_nonnulls", call.arguments().toArray(Scalar[]::new));
+        return Recipe.sequence(
+                new Call("concat_ws", present, SqlType.TEXT),
+                Recipe.of(Scalars.call("nullif", count, Scalars.integer(0))),
+                Recipe.word(call.name()));
     }
 
     /** The parts are those of a {@code CASE}. */

@@ -19,6 +19,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,7 +60,7 @@ record PreparedQuery(
         Relation checked = new CheckFloatSums(query.variables(), expectsInfinities).apply(estimates.relation());
         return new PreparedQuery(
                 estimates,
-                ExactDigits.of(checked, query.variables()),
+                ExactDigits.of(checked, query.variables(), !estimates.steps().isEmpty()),
                 query.variables(),
                 origins,
                 query.relation().columns(),
@@ -68,13 +69,17 @@ record PreparedQuery(
 
     /** No digit of an estimate is certain, so there the notice would be noise. */
     List<Notice> digitNotices() {
-        List<String> floating = digits.floatingColumns();
-        return floating.isEmpty() || !estimates.steps().isEmpty()
-                ? List.of()
-                : List.of(new Notice(
-                        false,
-                        "computed in floating point, and shown with at most 15 significant digits: "
-                                + String.join(", ", floating)));
+        List<String> messages = new ArrayList<>();
+        if (!digits.floatingColumns().isEmpty()) {
+            messages.add("computed in floating point, and shown with at most 15 significant digits: "
+                    + String.join(", ", digits.floatingColumns()));
+        }
+        if (digits.comparesDoubles()) {
+            messages.add("a numeric is compared in floating point, so only its first 15 significant digits count");
+        }
+        return estimates.steps().isEmpty()
+                ? messages.stream().map(message -> new Notice(false, message)).toList()
+                : List.of();
     }
 
     /** A percentage of zero is no rate, but PostgreSQL takes it. */

@@ -37,8 +37,12 @@ final class AggregateFunctions {
                 AggregateFunctions::sameCall,
                 (_, whole) -> "nullif(" + whole + ", CAST('nan' AS DOUBLE))");
         // Listed so that they are known as aggregates; the binder turns them into string_agg.
-        fold(registry, FunctionKind.AGGREGATE, "json_object_agg(any, any) json", AggregateFunctions::sameCall);
-        fold(registry, FunctionKind.AGGREGATE, "json_agg(any) json", AggregateFunctions::sameCall);
+        fold(
+                registry,
+                FunctionKind.AGGREGATE,
+                "json_object_agg,jsonb_object_agg(any, any) json",
+                AggregateFunctions::sameCall);
+        fold(registry, FunctionKind.AGGREGATE, "json_agg,jsonb_agg(any) json", AggregateFunctions::sameCall);
         fold(registry, FunctionKind.AGGREGATE, "every(bool) bool", call -> call.fill("bool_and({0}"));
         fold(registry, FunctionKind.AGGREGATE, "minitable_sample_rows() int8", _ -> "count(");
         fold(registry, FunctionKind.AGGREGATE, "grouping(any...) int4", AggregateFunctions::sameCall);

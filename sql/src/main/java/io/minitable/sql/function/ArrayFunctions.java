@@ -12,17 +12,16 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Arrays of one dimension, and the functions that return sets, which are written as the list of their rows. */
 public final class ArrayFunctions {
-    private static final Set<String> SET_RETURNING = Set.of(
-            "unnest",
-            "generate_series",
-            "generate_subscripts",
-            "regexp_matches",
-            "json_array_elements_text",
-            "jsonb_array_elements_text",
-            "_pg_expandarray");
+    private static final Set<String> SET_RETURNING = Stream.concat(
+                    Stream.of("unnest", "generate_series", "generate_subscripts", "regexp_matches", "_pg_expandarray"),
+                    Stream.of("array_elements", "array_elements_text", "object_keys", "each value", "each_text value")
+                            .flatMap(name -> Stream.of("json_" + name, "jsonb_" + name)))
+            .collect(Collectors.toUnmodifiableSet());
     /** DuckDB builds lists outside of its memory limit, and for 2,048 rows at a time if they depend on the row. */
     private static final int MAX_SERIES_ROWS = 1_000_000;
 
@@ -61,6 +60,12 @@ public final class ArrayFunctions {
         registry.defineLenient(
                 "array_position(array, element) int4",
                 call -> call.fill("list_position({0}, {1}) - " + (1 - lower(call))));
+        registry.defineLenient(
+                "array_positions(array, element) _int4",
+                call -> call.fill(
+                        "CAST(list_filter(list_transform({0}, lambda item, place: CASE WHEN item IS NOT DISTINCT FROM {1} THEN place - "
+                                + (1 - lower(call)) + " END), lambda place: place IS NOT NULL) AS INTEGER[])"));
+        registry.define("array_ndims(array) int4", "CASE WHEN len({0}) > 0 THEN 1 END");
         registry.defineLenient(
                 "array_remove(array, element) $0",
                 call -> call.fill("list_filter({0}, lambda item: item IS DISTINCT FROM {1})"));
@@ -105,6 +110,13 @@ public final class ArrayFunctions {
                 call -> call.fill(
                         "CASE WHEN {0} = '' THEN CAST([] AS VARCHAR[])"
                                 + " WHEN {0} IS NULL THEN NULL WHEN {1} = '' THEN [{0}] WHEN {1} IS NULL THEN regexp_extract_all({0}, '(?s).') ELSE string_split({0}, {1}) END"));
+        registry.expand(
+                "string_to_array(text, text, text) _text",
+                (typing, arguments) -> typing.call(
+                        "array_replace",
+                        typing.call("string_to_array", arguments.subList(0, 2)),
+                        arguments.getLast(),
+                        new Constant(null, SqlType.TEXT)));
         registry.expand(
                 "string_to_table(text, text) text",
                 (typing, arguments) -> typing.call("unnest", typing.call("string_to_array", arguments)));

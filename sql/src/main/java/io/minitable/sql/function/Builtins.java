@@ -24,7 +24,7 @@ public final class Builtins {
         TimeFields.register(REGISTRY);
         ArrayFunctions.register(REGISTRY);
         JsonFunctions.register(REGISTRY);
-        JsonPaths.register(REGISTRY);
+        JsonOperators.register(REGISTRY);
         AggregateFunctions.register(REGISTRY);
         IntervalAggregates.register(REGISTRY);
     }

@@ -1,6 +1,7 @@
 package io.minitable.sql.function;
 
 import io.minitable.core.MinitableException;
+import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
@@ -32,7 +33,7 @@ public final class Casts {
     private static String template(SqlType from, SqlType to) {
         if (Coercions.isString(to.kind())) {
             return to.is(PgType.CHAR) ? "left(" + toText(from) + ", 1)" : toText(from);
-        } else if (Coercions.isString(from.kind())) {
+        } else if (Coercions.isString(from.kind()) || from.is(PgType.JSON)) {
             return fromText(to);
         } else if (to.kind().isArray()) {
             if (Stream.of(from, to).anyMatch(type -> type.is(PgType.TIMESTAMPTZ_ARRAY))) {
@@ -93,7 +94,7 @@ public final class Casts {
 
     private static String throwUnknownDigits() {
         throw Errors.unsupported(
-                "turning a quotient, an average or another numeric of no fixed scale into text",
+                "turning a numeric that is computed in floating point into text",
                 "Say how many digits you want: round(value, 2).");
     }
 
@@ -142,7 +143,10 @@ public final class Casts {
             case BYTEA ->
                 "CASE WHEN starts_with({0}, '\\x') AND length({0}) % 2 = 0 THEN unhex(substr({0}, 3))"
                         + " WHEN NOT contains({0}, '\\') THEN encode({0}) ELSE " + invalid("22P02", to) + " END";
-            case JSON -> "CASE WHEN json_valid({0}) THEN {0} ELSE " + invalid("22P02", to) + " END";
+            case JSON ->
+                "CASE WHEN " + JavaFunction.JSON_VALID.sql("{0}") + " = 'true' THEN {0} ELSE " + invalid("22P02", to)
+                        + " END";
+            case JSONB -> JavaFunction.JSONB_AT.sql("{0}");
             default -> throw unsupported(SqlType.TEXT, to);
         };
     }

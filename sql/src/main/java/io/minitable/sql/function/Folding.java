@@ -17,6 +17,7 @@ import io.minitable.sql.value.TimeZones;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.Clock;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -59,7 +60,8 @@ public final class Folding {
         return constant;
     }
 
-    static Optional<Constant> cast(Constant constant, SqlType type, boolean keepDigits, ZoneId zone) {
+    static Optional<Constant> cast(Constant constant, SqlType type, boolean keepDigits, Clock clock) {
+        ZoneId zone = clock.getZone();
         Object value = requireNonNull(constant.value());
         PgType from = constant.type().kind();
         Object result;
@@ -68,7 +70,7 @@ public final class Folding {
         } else if (Coercions.isString(type.kind())) {
             result = text(value, from, type.kind(), zone);
         } else if (value instanceof String text) {
-            Object parsed = TextValues.parse(type.kind(), text, zone);
+            Object parsed = TextValues.parse(type.kind(), text, clock);
             result = parsed instanceof BigDecimal number && !keepDigits ? number(number, type) : parsed;
         } else {
             result = switch (value) {

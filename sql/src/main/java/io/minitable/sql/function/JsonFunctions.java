@@ -1,56 +1,78 @@
 package io.minitable.sql.function;
 
 import io.minitable.core.SqlState;
+import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
-/** Makes {@code json}. A value is its text. */
+/** Makes {@code json}, with PostgreSQL's spacing. A {@code jsonb} is made as {@code json} and then cast. */
 public final class JsonFunctions {
+    private static final SqlType JSON = SqlType.of(PgType.JSON);
+    private static final SqlType JSONB = SqlType.of(PgType.JSONB);
+    private static final String ROW = "json row";
+
     private JsonFunctions() {}
 
     static void register(Registry registry) {
-        registry.expand("to_json(any) json", (typing, arguments) -> toJson(typing, arguments.getFirst()));
-        registry.define("json string(text) text", "CAST(to_json({0}) AS VARCHAR)");
+        registry.define("json string(text) text", JavaFunction.JSON_STRING.sql("{0}"));
         registry.defineLenient(
                 "json key(text) text",
                 call -> call.fill(
                         "CASE WHEN {0} IS NULL THEN " + Template.error("22004", "null value not allowed for object key")
-                                + " ELSE CAST(to_json({0}) AS VARCHAR) END"));
-        registry.define("trusted json(text) json", "{0}");
+                                + " ELSE " + JavaFunction.JSON_STRING.sql("{0}") + " END"));
+        registry.define("trusted json," + ROW + "(text) json", "{0}");
         registry.define(
                 "json number or time(text) text",
                 "CASE WHEN regexp_matches({0}, '[:IN]') THEN '\"' || regexp_replace(regexp_replace({0}, ' ', 'T'),"
                         + " '(:.*[-+]\\d\\d)$', '\\1:00') || '\"' ELSE {0} END");
-        registry.expand("json_build_array(any...) json", JsonFunctions::array);
-        registry.expand("json_build_object(any, any...) json", JsonFunctions::object);
+        registry.alias("row_to_json(json) json", "to_json");
+        registry.alias("array_to_json(array) json", "to_json");
+        maker(registry, "to_J(any) J", (typing, arguments) -> toJson(typing, arguments.getFirst()));
+        for (String parameters : List.of("()", "(any...)")) {
+            maker(registry, "J_build_array" + parameters + " J", JsonFunctions::array);
+            maker(registry, "J_build_object" + parameters + " J", JsonFunctions::object);
+        }
+    }
+
+    private static void maker(Registry registry, String signature, BiFunction<Typing, List<Scalar>, Scalar> make) {
+        registry.expand(signature.replace("J", "json"), make);
+        registry.expand(
+                signature.replace("J", "jsonb"),
+                (typing, arguments) -> typing.convert(make.apply(typing, arguments), JSONB));
     }
 
     private static Scalar toJson(Typing typing, Scalar value) {
         SqlType type = typing.resolved(value).type();
+        if (type.kind().isArray()) {
+            return ofList(typing, value, ",");
+        }
         Scalar text = typing.convert(value, SqlType.TEXT);
-        if (Coercions.isString(type.kind()) || type.is(PgType.UUID) || type.is(PgType.DATE)) {
-            return typing.call("trusted json", typing.call("json string", text));
-        } else if (type.isInteger() || type.is(PgType.NUMERIC) || type.is(PgType.BOOL) || type.is(PgType.JSON)) {
-            return typing.call("trusted json", text);
-        }
-        if (type.is(PgType.FLOAT4)
-                || type.is(PgType.FLOAT8)
-                || type.is(PgType.TIMESTAMP)
-                || type.is(PgType.TIMESTAMPTZ)) {
-            return typing.call("trusted json", typing.call("json number or time", text));
-        }
-        throw Errors.unsupported("JSON of a value of type " + type);
+        return typing.call(
+                "trusted json",
+                switch (type.kind()) {
+                    case INT2, INT4, INT8, NUMERIC, BOOL, JSON, JSONB -> text;
+                    case FLOAT4, FLOAT8, TIMESTAMP, TIMESTAMPTZ -> typing.call("json number or time", text);
+                    case BPCHAR -> throw Errors.unsupported("JSON of a value of type " + type, "Cast it to text.");
+                    default -> typing.call("json string", text);
+                });
+    }
+
+    private static Scalar ofList(Typing typing, Scalar list, String separator) {
+        Scalar element =
+                element(typing, new Scalar.Raw("member", List.of(), list.type().element()));
+        String joined = ArrayFunctions.joined("list_transform({0}, lambda member: {1})", Template.text(separator));
+        return enclosed(typing, "[", new Scalar.Raw(joined, List.of(list, element), SqlType.TEXT), "]");
     }
 
     private static Scalar array(Typing typing, List<Scalar> arguments) {
-        List<Scalar> parts = new ArrayList<>(List.of(Constant.text(", ")));
+        List<Scalar> parts = new ArrayList<>(List.of(Constant.text(", "), new Constant(null, SqlType.TEXT)));
         arguments.forEach(argument -> parts.add(element(typing, argument)));
         return enclosed(typing, "[", typing.call("concat_ws", parts), "]");
     }
@@ -59,29 +81,77 @@ public final class JsonFunctions {
         if (arguments.size() % 2 != 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("argument list must have even number of elements");
         }
-        List<Scalar> parts = new ArrayList<>();
-        for (int index = 0; index < arguments.size(); index += 2) {
-            parts.add(Constant.text(index == 0 ? "{" : ", "));
-            parts.add(typing.call("json key", typing.convert(arguments.get(index), SqlType.TEXT)));
-            parts.add(Constant.text(" : "));
-            parts.add(element(typing, arguments.get(index + 1)));
+        return typing.call("trusted json", objectText(typing, arguments, " : ", ", "));
+    }
+
+    private static Scalar objectText(Typing typing, List<Scalar> keysAndValues, String colon, String comma) {
+        List<Scalar> parts = new ArrayList<>(List.of(Constant.text("{")));
+        for (int index = 0; index < keysAndValues.size(); index += 2) {
+            parts.add(Constant.text(index == 0 ? "" : comma));
+            parts.add(member(typing, keysAndValues.get(index), colon, keysAndValues.get(index + 1)));
         }
         parts.add(Constant.text("}"));
-        return typing.call("trusted json", typing.call("concat", parts));
+        return typing.call("concat", parts);
     }
 
-    /** {@code json_agg}, where {@code fold} makes an aggregate with the clauses of the one that was written. */
-    public static Scalar aggregated(Typing typing, Scalar value, BiFunction<String, List<Scalar>, Scalar> fold) {
-        Scalar elements = fold.apply("string_agg", List.of(element(typing, value), Constant.text(", ")));
-        return enclosed(typing, "[", elements, "]");
+    private static Scalar member(Typing typing, Scalar key, String colon, Scalar value) {
+        return typing.call(
+                "concat",
+                typing.call("json key", typing.convert(key, SqlType.TEXT)),
+                Constant.text(colon),
+                element(typing, value));
     }
 
-    /** {@code json_object_agg}, in the same way. */
-    public static Scalar aggregatedObject(
-            Typing typing, List<Scalar> pair, BiFunction<String, List<Scalar>, Scalar> fold) {
-        Scalar key = typing.call("json key", typing.convert(pair.getFirst(), SqlType.TEXT));
-        Scalar entry = typing.call("concat", key, Constant.text(" : "), element(typing, pair.getLast()));
-        return enclosed(typing, "{ ", fold.apply("string_agg", List.of(entry, Constant.text(", "))), " }");
+    /**
+     * A whole row, given as its columns' names and values by turns. An outer join that finds no row gives NULL, which
+     * looks like a row of NULLs unless a column is known to have none.
+     */
+    public static Scalar row(Typing typing, List<Scalar> namesAndValues, boolean hasKey) {
+        List<Scalar> values = IntStream.range(0, namesAndValues.size() / 2)
+                .mapToObj(index -> namesAndValues.get(2 * index + 1))
+                .toList();
+        Scalar allNull = Scalars.and(
+                values.stream().map(value -> typing.call("is null", value)).toList());
+        String refusal =
+                Template.error("0A000", "JSON of a subquery's row whose columns are all NULL is not supported");
+        Scalar absent = new Scalar.Raw(Literals.cast(hasKey ? "NULL" : refusal, SqlType.TEXT), List.of(), SqlType.TEXT);
+        return typing.call(ROW, typing.call("case", allNull, absent, objectText(typing, namesAndValues, ":", ",")));
+    }
+
+    public static boolean isAggregate(String name, List<Scalar> arguments) {
+        return arguments.size() == 1
+                ? name.matches("jsonb?_agg")
+                : arguments.size() == 2 && name.matches("jsonb?_object_agg");
+    }
+
+    /** {@code json_agg} and its kin, where {@code fold} makes an aggregate with the clauses of the one that was written. */
+    public static Scalar aggregated(
+            Typing typing,
+            String name,
+            boolean distinct,
+            List<Scalar> arguments,
+            BiFunction<String, List<Scalar>, Scalar> fold) {
+        Scalar value = arguments.getLast();
+        Scalar json;
+        if (arguments.size() == 2) {
+            if (distinct) {
+                throw Errors.unsupported(name + " with DISTINCT");
+            }
+            Scalar member = member(typing, arguments.getFirst(), " : ", value);
+            json = enclosed(typing, "{ ", fold.apply("string_agg", List.of(member, Constant.text(", "))), " }");
+        } else if (distinct) {
+            json = ofList(typing, fold.apply("array_agg", arguments), ", ");
+        } else {
+            json = enclosed(
+                    typing, "[", fold.apply("string_agg", List.of(element(typing, value), separator(value))), "]");
+        }
+        return typing.convert(json, name.startsWith("jsonb") ? JSONB : JSON);
+    }
+
+    /** Rows and arrays each get a line. */
+    private static Scalar separator(Scalar value) {
+        boolean isRow = value instanceof Scalar.Call call && call.name().equals(ROW);
+        return Constant.text(isRow || value.type().kind().isArray() ? ", \n " : ", ");
     }
 
     private static Scalar enclosed(Typing typing, String start, Scalar text, String end) {

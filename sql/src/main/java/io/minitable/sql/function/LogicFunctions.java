@@ -2,7 +2,9 @@ package io.minitable.sql.function;
 
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.function.Builtin.Emitted;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.value.PgType;
@@ -26,7 +28,11 @@ final class LogicFunctions {
         registry.add("case(any...) $1", null, new Emitted(false, LogicFunctions::choice));
         registry.defineLenient("coalesce(element...) $0", Registry::sameCall);
         registry.defineLenient("greatest,least(element...) $0", LogicFunctions::extreme);
-        registry.defineLenient("nullif(any, any) $0", call -> call.fill("CASE WHEN {0} = {1} THEN NULL ELSE {0} END"));
+        registry.defineLenient("nullif(any, any) $0", call -> {
+            String key = call.type().is(PgType.JSONB) ? JavaFunction.JSONB_KEY.sql("%s") : "%s";
+            return call.fill(
+                    "CASE WHEN " + key.formatted("{0}") + " = " + key.formatted("{1}") + " THEN NULL ELSE {0} END");
+        });
         registry.defineLenient(
                 "num_nulls,num_nonnulls(any...) int4",
                 call -> call.sql().stream()
@@ -40,7 +46,8 @@ final class LogicFunctions {
     private static List<String> comparable(Invocation call) {
         return call.arguments().stream()
                 .map(operand -> {
-                    String sql = call.printer().apply(operand);
+                    String sql = call.printer()
+                            .apply(operand.type().is(PgType.JSONB) ? JsonOperators.sortKey(operand) : operand);
                     return operand.type().isFloatingNumeric()
                                     && !(operand instanceof Constant)
                                     && !(operand instanceof Scalar.Cast)
@@ -67,7 +74,7 @@ final class LogicFunctions {
     private static String comparison(Invocation call) {
         String plain = "({0} " + call.name() + " {1})";
         if (!call.argument(0).type().isFloatingNumeric()) {
-            return call.fill(plain);
+            return Template.fill(plain, comparable(call));
         }
         return call.fill("CASE WHEN abs({0} - {1}) > 1e-12 * abs({1}) OR {0} = {1} THEN " + plain + " ELSE "
                 + Casts.settled("{0}") + " " + call.name() + " " + Casts.settled("{1}") + " END");
@@ -75,6 +82,9 @@ final class LogicFunctions {
 
     /** DuckDB's {@code greatest} puts any month above any number of days, where its {@code max} compares lengths. */
     private static String extreme(Invocation call) {
+        if (call.type().is(PgType.JSONB)) {
+            throw Errors.unsupported(call.name() + " of jsonb");
+        }
         return call.type().is(PgType.INTERVAL)
                 ? "list_aggr([" + call.join(", ") + "], '" + (call.name().equals("least") ? "min" : "max") + "')"
                 : Registry.sameCall(call);

@@ -39,11 +39,7 @@ final class NumericFunctions {
                                 : SqlType.numeric(SqlType.MAX_DIGITS, SETTLED_SCALE))));
         registry.define("*(numeric, numeric) numeric", NumericFunctions::productType, NumericFunctions::product);
         registry.define("/(numeric, numeric) numeric", NumericFunctions::quotient);
-        registry.define(
-                "quotient text(numeric) text",
-                call -> Quotient.of(call.argument(0))
-                        .map(exact -> exact.text(call.printer()))
-                        .orElseGet(() -> call.printer().apply(new Scalar.Cast(call.argument(0), SqlType.TEXT))));
+
         registry.define("pg_size_pretty(T) text T=int8|numeric", NumericFunctions::prettySize);
         registry.same("-,abs(numeric) $0");
         registry.define("trim_scale(numeric) numeric", "{0}");
@@ -108,53 +104,6 @@ final class NumericFunctions {
                     return call.name() + "("
                             + Template.fill(template, call.printer().apply(unsettled(value))) + ")";
                 });
-    }
-
-    /** A numeric as text, with the digits that PostgreSQL would show for this very value. */
-    static Scalar text(Typing typing, Scalar value) {
-        return switch (value) {
-            case Scalar.Aggregate average
-            when average.name().equals("avg") && average.side() == Scalar.Side.ESTIMATE ->
-                text(
-                        typing,
-                        typing.call(
-                                "/",
-                                typing.convert(like(typing, average, "sum"), PgType.NUMERIC),
-                                like(typing, average, "count")));
-            case Scalar.Call call
-            when call.name().equals("case") || call.name().equals("coalesce") ->
-                typing.call(
-                        call.name(),
-                        call.arguments().stream()
-                                .map(part -> part.type().is(PgType.NUMERIC)
-                                        ? typing.convert(beforeWidening(part), SqlType.TEXT)
-                                        : part)
-                                .toList());
-            default ->
-                Quotient.of(value).isPresent()
-                        ? typing.call("quotient text", value)
-                        : new Scalar.Cast(value, SqlType.TEXT);
-        };
-    }
-
-    private static Scalar like(Typing typing, Scalar.Aggregate original, String name) {
-        return new Scalar.Aggregate(
-                name,
-                original.arguments(),
-                original.distinct(),
-                original.filter(),
-                List.of(),
-                original.side(),
-                typing.aggregate(name, original.arguments()).type());
-    }
-
-    /** A cast that a user wrote has a {@code round} inside it, so only the cast to the branches' common type is undone. */
-    private static Scalar beforeWidening(Scalar branch) {
-        return branch instanceof Scalar.Cast cast
-                        && (cast.value().type().isInteger()
-                                || cast.value().type().isFixedNumeric())
-                ? cast.value()
-                : branch;
     }
 
     private static SqlType roundedType(List<Scalar> arguments) {

@@ -52,9 +52,28 @@ final class PatternFunctions {
         registry.define(
                 "regexp_substr(text, text) text",
                 call -> call.fill(regex(call, 2).first(0)));
+        for (String rest : List.of("", ", text", ", text, int4")) {
+            registry.define("regexp_substr(text, text, int4, int4" + rest + ") text", PatternFunctions::occurrence);
+        }
         registry.define(
                 "regexp_count(text, text) int4",
                 call -> call.fill("len(" + regex(call, 2).repeatedly().all(0) + ")"));
+    }
+
+    /** After the pattern come a start, an occurrence, flags and a group. */
+    private static String occurrence(Invocation call) {
+        if (!call.constant(2).equals(1)) {
+            throw Errors.unsupported("regexp_substr with a start other than 1", "Apply it to substr(text, start).");
+        }
+        int occurrence = (Integer) call.constant(3);
+        int group = call.arguments().size() > 5 ? (Integer) call.constant(5) : 0;
+        if (occurrence < 1 || group < 0 || call.textOr(4, "").contains("g")) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error("invalid occurrence, flag or group for regexp_substr");
+        }
+        Regex regex = occurrence == 1 ? regex(call, 4) : regex(call, 4).repeatedly();
+        return group > Math.max(regex.groups(), 1)
+                ? Literals.cast("NULL", SqlType.TEXT)
+                : call.fill(regex.all(Math.min(group, regex.groups())) + "[" + occurrence + "]");
     }
 
     private static Regex regex(Invocation call, int flagsIndex) {

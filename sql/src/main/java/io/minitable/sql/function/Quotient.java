@@ -8,16 +8,14 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * A division of two fixed numerics. Its own value is a double, but when it is rounded or printed straight away, that is
+ * A division of two fixed numerics. Its own value is a double, but when it is rounded straight away, that is
  * done in whole numbers and so agrees with PostgreSQL in every digit.
  */
-record Quotient(Scalar dividend, Scalar divisor) {
+public record Quotient(Scalar dividend, Scalar divisor) {
     /** With more, the whole numbers would overflow for ordinary values. */
     private static final int MAX_SCALE = 12;
 
     private static final int BIGINT_DIGITS = 18;
-    /** PostgreSQL stores numerics in groups of four digits. */
-    private static final int GROUP_DIGITS = 4;
 
     static Optional<Quotient> of(Scalar value) {
         return value instanceof Scalar.Call call
@@ -33,6 +31,10 @@ record Quotient(Scalar dividend, Scalar divisor) {
     /** The quotient that a value is, if it can be cut to this scale in whole numbers. */
     static Optional<Quotient> of(Scalar value, int scale) {
         return of(value).filter(quotient -> scale >= 0 && quotient.scale() + scale <= MAX_SCALE);
+    }
+
+    public static boolean isCutExactly(Scalar value, int scale) {
+        return of(value, scale).isPresent();
     }
 
     private int scale() {
@@ -65,27 +67,6 @@ record Quotient(Scalar dividend, Scalar divisor) {
                 ? units
                 : "CAST(" + units + " AS DECIMAL(38,0)) * "
                         + BigDecimal.ONE.movePointLeft(digits).toPlainString();
-    }
-
-    /** PostgreSQL gives a quotient at least 16 significant digits, judging its size by the operands' first groups. */
-    String text(Function<Scalar, String> printer) {
-        int shift = Math.ceilDiv(scale(), GROUP_DIGITS) * GROUP_DIGITS;
-        String weight = "CASE WHEN {0} = 0 THEN " + shift / GROUP_DIGITS
-                + " ELSE (length(CAST(abs({0}) AS VARCHAR)) - 1) // 4 END";
-        String first =
-                "CAST(left(CAST(abs({0}) AS VARCHAR), (length(CAST(abs({0}) AS VARCHAR)) - 1) % 4 + 1) AS INTEGER)";
-        String places = "greatest(16 - 4 * (" + weight + " - " + weight.replace("{0}", "{1}") + " - CAST(" + first
-                + " <= " + first.replace("{0}", "{1}") + " AS INTEGER)), " + scale() + ")";
-        String units =
-                "CAST((2 * abs(CAST({0} AS HUGEINT)) * CAST(rpad('1', CAST(places + 1 AS INTEGER), '0') AS HUGEINT) + abs({1}))"
-                        + " // (2 * abs(CAST({1} AS HUGEINT))) AS VARCHAR)";
-        String point =
-                "repeat('-', CAST(sign({0}) * sign({1}) < 0 AS INTEGER)) || coalesce(nullif(units[:-places - 1], ''), '0')"
-                        + " || CASE WHEN places = 0 THEN '' ELSE '.' || right(repeat('0', places) || units, places) END";
-        return Template.fill(
-                "invoke(lambda places: invoke(lambda units: " + point + ", " + units + "), " + places + ")",
-                whole(dividend, shift, printer),
-                whole(divisor, shift, printer));
     }
 
     /** The value with its point moved to the right. Dashboards bucket every row by its epoch, so that has a short way. */

@@ -10,11 +10,12 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and inspects expressions outside of any session, for those who rewrite a bound tree. */
 public final class Scalars {
-    private static final Set<String> VOLATILE = Set.of("random", "gen_random_uuid");
+    public static final Set<String> VOLATILE = Set.of("random", "gen_random_uuid", "clock_timestamp");
 
     private static final Typing SESSIONLESS = new Typing(new Typing.Session() {
         @Override
@@ -92,5 +93,19 @@ public final class Scalars {
 
     public static boolean isVolatile(Scalar scalar) {
         return contains(scalar, each -> each instanceof Scalar.Call call && VOLATILE.contains(call.name()));
+    }
+
+    /** The result where the subject has a value, and NULL elsewhere. */
+    public static Scalar unlessNull(Scalar subject, Scalar result) {
+        return call("case", call("is null", subject), new Constant(null, result.type()), result);
+    }
+
+    /** An expression that uses a value several times, and yet computes it once if it is volatile. */
+    static Scalar using(Scalar value, UnaryOperator<Scalar> expression) {
+        if (!isVolatile(value)) {
+            return expression.apply(value);
+        }
+        Scalar body = expression.apply(new Scalar.Raw("once", List.of(), value.type()));
+        return new Scalar.Raw("invoke(lambda once: {1}, {0})", List.of(value, body), body.type());
     }
 }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /** DuckDB SQL with {@code {0}} where the first argument goes. Two opening braces stand for one. */
 public final class Template {
     private static final Pattern HOLE = Pattern.compile("\\{\\{|\\{([0-9]+)\\}");
-    private static final Pattern VOLATILE = Pattern.compile("random\\(|uuid");
+    private static final Pattern VOLATILE = Pattern.compile("random\\(|uuid|java_clock");
     private static final Pattern STRING = Pattern.compile("'[^']*'");
     private static final Pattern NULL_BRANCH = Pattern.compile("nullif\\(|(THEN|ELSE) NULL|NULL THEN");
     private static final int MAX_REPEATED_CHARACTERS = 80;

@@ -169,13 +169,14 @@ final class TimeFields {
 
     /** Below a day the offset stays as it was, so the hour that autumn repeats makes two buckets. */
     private static Scalar truncateIn(ZoneId zone, List<Scalar> arguments) {
-        Scalar instant = arguments.get(1);
-        Scalar local = Zones.toLocal(instant, zone);
-        Scalar truncated = Scalars.call("date_trunc", arguments.getFirst(), local);
-        if (Zones.isFixed(zone) || !CLOCK_FIELDS.contains(field(arguments.getFirst()))) {
-            return Zones.toInstant(truncated, zone);
+        Scalar field = arguments.getFirst();
+        if (Zones.isFixed(zone) || !CLOCK_FIELDS.contains(field(field))) {
+            return Zones.toInstant(Scalars.call("date_trunc", field, Zones.toLocal(arguments.get(1), zone)), zone);
         }
-        return Scalars.call("-", instant, Scalars.call("-", local, truncated));
+        return Scalars.using(arguments.get(1), instant -> {
+            Scalar local = Zones.toLocal(instant, zone);
+            return Scalars.call("-", instant, Scalars.call("-", local, Scalars.call("date_trunc", field, local)));
+        });
     }
 
     private static String truncate(Invocation call) {

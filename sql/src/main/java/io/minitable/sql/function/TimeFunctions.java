@@ -2,6 +2,7 @@ package io.minitable.sql.function;
 
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
+import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -33,7 +34,9 @@ final class TimeFunctions {
 
     private static void current(Registry registry) {
         registry.expand("now,current_timestamp,transaction_timestamp() timestamptz", (typing, _) -> typing.now());
-        registry.expand("statement_timestamp,clock_timestamp() timestamptz", (typing, _) -> typing.statementStart());
+        registry.expand("statement_timestamp() timestamptz", (typing, _) -> typing.statementStart());
+        registry.define(
+                "clock_timestamp() timestamptz", "make_timestamp(CAST(" + JavaFunction.CLOCK.sql() + " AS BIGINT))");
         registry.expand(
                 "current_timestamp(int4) timestamptz",
                 (typing, digits) -> typing.call("round seconds", typing.now(), digits.getFirst()));
@@ -74,6 +77,8 @@ final class TimeFunctions {
                     operator + "(timestamptz, interval) timestamptz",
                     (typing, arguments) -> shift(typing, operator, arguments.getFirst(), arguments.getLast()));
         }
+        registry.alias("date_add(timestamptz, interval) timestamptz", "+");
+        registry.alias("date_subtract(timestamptz, interval) timestamptz", "-");
         registry.same("age(timestamp, timestamp) interval");
         registry.expand(
                 "age(timestamptz, timestamptz) interval",
@@ -94,7 +99,20 @@ final class TimeFunctions {
             return call.fill("make_timestamp(round(epoch_us({0}) - " + POSTGRES_EPOCH_MICROS + ", " + (digits - 6)
                     + ") + " + POSTGRES_EPOCH_MICROS + ")");
         });
+        // A period with one end has that as its start. The comparisons with its missing end are then unknown.
+        registry.defineLenient(
+                "overlaps(T, T, T, T) bool T=date|time|timestamp|timestamptz",
+                call -> call.fill("CASE WHEN least({0}, {1}) > least({2}, {3}) THEN "
+                        + startsWithin("{0}", "{1}", "{2}", "{3}")
+                        + " WHEN least({0}, {1}) < least({2}, {3}) THEN " + startsWithin("{2}", "{3}", "{0}", "{1}")
+                        + " WHEN ({0} = {1}) IS NOT NULL AND ({2} = {3}) IS NOT NULL THEN true END"));
         registry.define("isfinite(T) bool T=date|timestamp|timestamptz|interval", "({0} = {0})");
+    }
+
+    /** Whether a period that starts later than another starts before the other's end. */
+    private static String startsWithin(String one, String oneEnd, String other, String otherEnd) {
+        return "CASE WHEN least(%1$s, %2$s) < greatest(%3$s, %4$s) THEN true WHEN (%1$s = %2$s) IS NOT NULL AND (%3$s = %4$s) IS NOT NULL THEN false END"
+                .formatted(one, oneEnd, other, otherEnd);
     }
 
     /** Months and days move the local time, and keep its clock across a change to summer time. The rest is elapsed time. */
@@ -115,9 +133,13 @@ final class TimeFunctions {
                     new Constant(new Interval(0, 0, parts.micros()), SqlType.INTERVAL),
                     ZoneOffset.UTC);
         }
+        return Scalars.using(span, whole -> shiftByComputed(typing, operator, instant, whole));
+    }
+
+    private static Scalar shiftByComputed(Typing typing, String operator, Scalar instant, Scalar span) {
         Scalar calendar = typing.call("date_trunc", Constant.text("day"), span);
         Scalar zero = new Constant(new Interval(0, 0, 0), SqlType.INTERVAL);
-        result = typing.call(
+        Scalar result = typing.call(
                 "case", typing.call("=", calendar, zero), instant, moved(operator, instant, calendar, typing.zone()));
         return moved(operator, result, typing.call("-", span, calendar), ZoneOffset.UTC);
     }

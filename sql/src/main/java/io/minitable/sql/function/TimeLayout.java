@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code to_char}, {@code to_date} and {@code to_timestamp} with a constant layout. */
 final class TimeLayout {
     private static final Pattern PART = Pattern.compile(
-            "\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|(?<fill>FM|fm)?(?<field>MONTH|Month|month|MON|Mon|mon|DAY|Day|day|DY|Dy|dy|AM|am|PM|pm"
+            "\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|(?<fill>FM|fm|TM(?=M[Oo][Nn]|mon|D[AaYy]|da?y))?(?<field>MONTH|Month|month|MON|Mon|mon|DAY|Day|day|DY|Dy|dy|AM|am|PM|pm"
                     + "|(?i:HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IDDD|ID|IW|I|MM|DDD|DD|D|WW|W|Q|CC|J|RM"
                     + "|TZH|TZM|TZ|OF|FM|FX|TM|BC|AD|[ABP]\\.[MCD]\\.))(?<ordinal>TH|th)?|.",
             Pattern.DOTALL);
@@ -34,13 +34,13 @@ final class TimeLayout {
             Map.entry("US", new Digits("microsecond({0}) % 1000000", 6, "%f")),
             Map.entry("YYYY", new Digits("year({0})", 4, "%Y")),
             Map.entry("YY", new Digits("year({0}) % 100", 2, "")),
-            Map.entry("IYYY", new Digits("isoyear({0})", 4, "")),
+            Map.entry("IYYY", new Digits("isoyear({0})", 4, "%G")),
             Map.entry("MM", new Digits("month({0})", 2, "%m")),
             Map.entry("DDD", new Digits("dayofyear({0})", 3, "%j")),
             Map.entry("DD", new Digits("day({0})", 2, "%d")),
             Map.entry("D", new Digits("dayofweek({0}) + 1", 1, "")),
             Map.entry("ID", new Digits("isodow({0})", 1, "")),
-            Map.entry("IW", new Digits("week({0})", 2, "")),
+            Map.entry("IW", new Digits("week({0})", 2, "%V")),
             Map.entry("WW", new Digits("(dayofyear({0}) + 6) // 7", 2, "")),
             Map.entry("W", new Digits("(day({0}) + 6) // 7", 1, "")),
             Map.entry("Q", new Digits("quarter({0})", 1, "")));
@@ -153,8 +153,9 @@ final class TimeLayout {
         for (Matcher part = PART.matcher(layout); part.find(); ) {
             codes.append(code(part));
         }
-        if (codes.indexOf("%Y") < 0) {
-            throw Errors.unsupported("reading a time with a layout that has no YYYY");
+        String fields = codes.toString().replaceAll("%%|(%.)|.", "$1");
+        if (!fields.equals("%G%V") && (!fields.contains("%Y") || fields.contains("%G") || fields.contains("%V"))) {
+            throw Errors.unsupported("reading a time with a layout that has neither YYYY nor just IYYY and IW");
         }
         return codes.toString();
     }

@@ -14,6 +14,7 @@ import io.minitable.sql.type.Coercions.Context;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -148,7 +149,7 @@ public final class Typing {
     }
 
     /** A numeric constant takes the common type but keeps its digits, which is how PostgreSQL would print it. */
-    private Scalar widen(Scalar value, SqlType common) {
+    public Scalar widen(Scalar value, SqlType common) {
         return common.is(PgType.NUMERIC)
                         && value instanceof Constant
                         && convert(value, PgType.NUMERIC) instanceof Constant number
@@ -203,29 +204,30 @@ public final class Typing {
             return new Scalar.Cast(resolved(value), type);
         }
         Optional<Constant> folded = value instanceof Constant constant
-                ? Folding.cast(constant, type, keepDigits, zone())
+                ? Folding.cast(constant, type, keepDigits, ((InstantSource) session::now).withZone(zone()))
                 : Optional.empty();
         return folded.isPresent() ? folded.get() : computed(value, type);
     }
 
     private Scalar computed(Scalar value, SqlType type) {
         if (value.type().is(PgType.TIMESTAMPTZ)) {
-            return Coercions.isString(type.kind())
-                    ? convert(
-                            call(
-                                    "||",
-                                    convert(Zones.toLocal(value, zone()), SqlType.TEXT),
-                                    Zones.offsetText(value, zone())),
-                            type)
-                    : convert(Zones.toLocal(value, zone()), type);
+            return convert(
+                    Coercions.isString(type.kind())
+                            ? Scalars.using(value, this::instantText)
+                            : Zones.toLocal(value, zone()),
+                    type);
+        } else if (value.type().is(PgType.JSONB) && Coercions.isJsonScalar(type.kind())) {
+            return JsonOperators.toScalar(this, value, type);
         } else if (type.is(PgType.TIMESTAMPTZ)) {
             return Coercions.isString(value.type().kind())
                     ? Zones.parse(convert(value, SqlType.TEXT), zone())
                     : Zones.toInstant(convert(value, SqlType.TIMESTAMP), zone());
         }
-        if (value.type().is(PgType.NUMERIC) && Coercions.isString(type.kind())) {
-            return convert(NumericFunctions.text(this, value), type);
-        }
+
         return new Scalar.Cast(type.isInteger() && Quotient.of(value).isPresent() ? call("round", value) : value, type);
+    }
+
+    private Scalar instantText(Scalar instant) {
+        return call("||", convert(Zones.toLocal(instant, zone()), SqlType.TEXT), Zones.offsetText(instant, zone()));
     }
 }

@@ -93,7 +93,8 @@ final class Zones {
 
     /** How far east of Greenwich the zone is at that instant. */
     static Scalar offsetSeconds(Scalar instant, ZoneId zone) {
-        Scalar difference = Scalars.call("-", toLocal(instant, zone), relabel(instant, SqlType.TIMESTAMP));
+        Scalar difference = Scalars.using(
+                instant, once -> Scalars.call("-", toLocal(once, zone), relabel(once, SqlType.TIMESTAMP)));
         return Scalars.cast(Scalars.call("extract", Constant.text("epoch"), difference), SqlType.BIGINT);
     }
 

@@ -178,7 +178,12 @@ final class ExpressionParser {
         if (tokens.accept("distinct", "from")) {
             return negateIf(negated, Operator.of("is distinct from", value, above(Level.IS)));
         }
-        return negateIf(negated, Operator.of("is " + tokens.expectAny("null", "true", "false", "unknown"), value));
+        tokens.refuse("IS", "normalized", "document");
+        String test = tokens.expectAny("null", "true", "false", "unknown", "json");
+        if (test.equals("json")) {
+            tokens.refuse("IS JSON", "value", "scalar", "array", "object", "with", "without");
+        }
+        return negateIf(negated, Operator.of("is " + test, value));
     }
 
     private Expression pattern(Expression value) {

@@ -50,6 +50,11 @@ public final class Coercions {
         return category(type) == Category.STRING;
     }
 
+    /** Whether a {@code jsonb} can be cast to the type. */
+    public static boolean isJsonScalar(PgType type) {
+        return type == BOOL || NUMBERS_BY_WIDTH.contains(type);
+    }
+
     public static boolean isPreferred(PgType type) {
         return PREFERRED.contains(type);
     }
@@ -84,6 +89,11 @@ public final class Coercions {
             }
         }
         Set<PgType> pair = EnumSet.of(from, to);
+        if (pair.equals(EnumSet.of(PgType.JSON, PgType.JSONB))) {
+            return Context.ASSIGNMENT;
+        } else if (from == PgType.JSONB && isJsonScalar(to)) {
+            return Context.EXPLICIT;
+        }
         if ((to == TIME && (from == TIMESTAMP || from == TIMESTAMPTZ)) || pair.equals(EnumSet.of(TIME, INTERVAL))) {
             return Context.ASSIGNMENT;
         }

@@ -1,5 +1,6 @@
 package io.minitable.sql.value;
 
+import java.time.Clock;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -57,17 +58,17 @@ final class DateTimeParser {
 
     private DateTimeParser() {}
 
-    static LocalDate date(String text, ZoneId sessionZone) {
-        return fields("date", text, sessionZone).date();
+    static LocalDate date(String text, Clock session) {
+        return fields("date", text, session).date();
     }
 
-    static LocalDateTime timestamp(String text, ZoneId sessionZone) {
-        return fields("timestamp", text, sessionZone).local();
+    static LocalDateTime timestamp(String text, Clock session) {
+        return fields("timestamp", text, session).local();
     }
 
-    static Instant instant(String text, ZoneId sessionZone) {
-        Fields fields = fields("timestamp with time zone", text, sessionZone);
-        return TimeZones.toInstant(fields.local(), Objects.requireNonNullElse(fields.zone(), sessionZone));
+    static Instant instant(String text, Clock session) {
+        Fields fields = fields("timestamp with time zone", text, session);
+        return TimeZones.toInstant(fields.local(), Objects.requireNonNullElse(fields.zone(), session.getZone()));
     }
 
     static LocalTime time(String text) {
@@ -96,12 +97,12 @@ final class DateTimeParser {
         return text.trim().toLowerCase(Locale.ROOT);
     }
 
-    private static Fields fields(String typeName, String text, ZoneId sessionZone) {
+    private static Fields fields(String typeName, String text, Clock session) {
         Fields usual = IsoDateTime.read(text);
-        return usual == null ? inAnyLayout(typeName, text, sessionZone) : usual;
+        return usual == null ? inAnyLayout(typeName, text, session) : usual;
     }
 
-    private static Fields inAnyLayout(String typeName, String text, ZoneId sessionZone) {
+    private static Fields inAnyLayout(String typeName, String text, Clock session) {
         String lower = normalize(typeName, text);
         for (Pattern layout : LAYOUTS) {
             Matcher matcher = layout.matcher(lower);
@@ -114,7 +115,7 @@ final class DateTimeParser {
                 }
             }
         }
-        ZonedDateTime now = ZonedDateTime.now(sessionZone);
+        ZonedDateTime now = ZonedDateTime.now(session);
         LocalDate today = now.toLocalDate();
         return switch (lower) {
             case "epoch" -> new Fields(LocalDate.EPOCH, 0, ZoneOffset.UTC);

@@ -1,6 +1,7 @@
 package io.minitable.sql.value;
 
 import java.math.BigDecimal;
+import java.time.Clock;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -21,7 +22,13 @@ public final class TextValues {
 
     private TextValues() {}
 
+    /** For text that is read outside of any transaction. */
     public static Object parse(PgType type, String text, ZoneId zone) {
+        return parse(type, text, Clock.system(zone));
+    }
+
+    /** The clock has the session's zone, and gives 'now' and 'today' their meaning. */
+    public static Object parse(PgType type, String text, Clock clock) {
         return switch (type) {
             case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN, JSON, JSONB, VOID -> text;
             case CHAR -> text.isEmpty() ? text : text.substring(0, text.offsetByCodePoints(0, 1));
@@ -35,18 +42,18 @@ public final class TextValues {
             case FLOAT4 -> NumberText.parseFloat(text);
             case FLOAT8 -> NumberText.parseDouble(text);
             case NUMERIC -> NumberText.parseNumeric(text);
-            case DATE -> DateTimeParser.date(text, zone);
+            case DATE -> DateTimeParser.date(text, clock);
             case TIME -> DateTimeParser.time(text);
-            case TIMESTAMP -> DateTimeParser.timestamp(text, zone);
-            case TIMESTAMPTZ -> DateTimeParser.instant(text, zone);
+            case TIMESTAMP -> DateTimeParser.timestamp(text, clock);
+            case TIMESTAMPTZ -> DateTimeParser.instant(text, clock);
             case INTERVAL -> IntervalText.parse(text);
             case UUID -> parseUuid(text);
             case INT2VECTOR, OIDVECTOR ->
                 WORD.matcher(text)
                         .results()
-                        .map(word -> parse(type.element(), word.group(), zone))
+                        .map(word -> parse(type.element(), word.group(), clock))
                         .toList();
-            default -> ArrayText.parse(text, element -> parse(type.element(), element, zone));
+            default -> ArrayText.parse(text, element -> parse(type.element(), element, clock));
         };
     }
 

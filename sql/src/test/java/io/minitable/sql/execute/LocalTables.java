@@ -138,7 +138,7 @@ final class LocalTables implements Namespace, AutoCloseable {
         });
         var query = new PreparedQuery(
                 new Estimates(relation, false, Set.of(), List.of(), List.of()),
-                new ExactDigits(relation, List.of()),
+                new ExactDigits(relation, List.of(), false),
                 bound.variables(),
                 new Origins(Map.of()),
                 relation.columns(),

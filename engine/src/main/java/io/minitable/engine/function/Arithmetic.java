@@ -1,4 +1,4 @@
-package io.minitable.sql.digits;
+package io.minitable.engine.function;
 
 import io.minitable.core.SqlState;
 import java.math.BigDecimal;
@@ -9,8 +9,6 @@ import java.math.RoundingMode;
 final class Arithmetic {
     private static final int SIGNIFICANT_DIGITS = 16;
     private static final int MAX_SCALE = 1_000;
-    private static final int MAX_STORED_SCALE = 16_383;
-    private static final int MAX_WHOLE_DIGITS = 131_072;
 
     /** PostgreSQL stores a numeric in groups of four digits, counted from the point. */
     private static final int GROUP_DIGITS = 4;
@@ -50,7 +48,8 @@ final class Arithmetic {
 
     /** A numeric has no negative scale: 1,200 rounded to hundreds keeps its zeros. */
     static BigDecimal cut(BigDecimal value, int digits, RoundingMode mode) {
-        int scale = Math.clamp(digits, -MAX_WHOLE_DIGITS, MAX_STORED_SCALE);
+        // Past these, the result is zero or has too many digits anyway.
+        int scale = Math.clamp(digits, -MAX_SCALE - 1, MAX_SCALE + 1);
         return value.setScale(scale, mode).setScale(Math.max(scale, 0), mode);
     }
 

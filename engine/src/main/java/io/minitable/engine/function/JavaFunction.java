@@ -1,0 +1,137 @@
+package io.minitable.engine.function;
+
+import static java.util.stream.Collectors.joining;
+
+import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.engine.function.Json.Flavor;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBReadableVector;
+import org.duckdb.DuckDBWritableVector;
+import org.jspecify.annotations.Nullable;
+
+/** The functions. Each takes and gives text, and gives NULL if an argument is NULL. */
+@SuppressWarnings("ImmutableEnumChecker") // The bodies have no state.
+public enum JavaFunction {
+    /** Microseconds since 1970 on this server's clock. */
+    CLOCK(_ -> Long.toString(Micros.of(Instant.now()))),
+
+    /** The digits of a {@linkplain Recipes recipe}. */
+    NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),
+    NUMERIC_SCALE(given -> Integer.toString(Recipes.evaluate(given[0]).scale())),
+    NUMERIC_KEY(given -> SortKeys.of(Recipes.evaluate(given[0]))),
+
+    /** The value at the end of a {@linkplain Json#follow path}, whose steps come after the document. */
+    JSON_AT(given -> follow(Flavor.JSON, given, Json::text)),
+    JSONB_AT(given -> follow(Flavor.JSONB, given, Jsonb::normalized)),
+    JSON_TEXT_AT(given -> follow(Flavor.JSON, given, found -> found.unquoted(Json::text))),
+    JSONB_TEXT_AT(given -> follow(Flavor.JSONB, given, found -> found.unquoted(Jsonb::normalized))),
+    JSON_STRING(given -> Json.quoted(given[0])),
+    JSON_VALID(given -> Boolean.toString(Json.isValid(given[0]))),
+    JSON_TYPE(given -> Json.of(given[0]).kind().sqlName()),
+    /** The texts of an array's elements, as an array of strings. */
+    JSON_ELEMENTS(given -> Json.strings(Json.of(given[0]).elements().stream().map(Json::text))),
+    JSON_KEYS(given -> Json.strings(Json.of(given[0]).members().stream().map(Json.Member::key))),
+    JSON_VALUES(given -> Json.strings(
+            Json.of(given[0]).members().stream().map(member -> member.value().text()))),
+
+    JSONB_KEY(given -> SortKeys.of(Json.of(given[0]))),
+    JSONB_HAS(given -> Boolean.toString(Jsonb.has(Json.of(given[0]), given[1]))),
+    JSONB_CONTAINS(given -> Boolean.toString(Jsonb.contains(Json.of(given[0]), Json.of(given[1])))),
+    JSONB_JOINED(given -> Jsonb.joined(Json.of(given[0]), Json.of(given[1]))),
+    JSONB_WITHOUT(given -> Jsonb.without(Json.of(given[0]), given[1]));
+
+    /** As long as the largest row. */
+    private static final int MAX_ARGUMENT_CHARACTERS = 1 << 20;
+
+    private interface Body {
+        @Nullable
+        String apply(String[] given);
+    }
+
+    private final Body body;
+
+    JavaFunction(Body body) {
+        this.body = body;
+    }
+
+    private static @Nullable String follow(Flavor flavor, String[] given, Function<Json, @Nullable String> show) {
+        Json found = Json.follow(flavor, given[0], Arrays.asList(given).subList(1, given.length));
+        return found == null ? null : show.apply(found);
+    }
+
+    /** The SQL of a call. An argument that is too long is cut just past the limit, so that it never reaches the heap. */
+    public String sql(String... arguments) {
+        return Stream.of(arguments)
+                .map(argument -> "left(" + argument + ", " + (MAX_ARGUMENT_CHARACTERS + 1) + ")")
+                .collect(joining(", ", sqlName() + "(", ")"));
+    }
+
+    private String sqlName() {
+        return "java_" + name().toLowerCase(Locale.ROOT);
+    }
+
+    public static void defineAll(Connection engine) throws SQLException {
+        for (JavaFunction function : values()) {
+            try (var builder = DuckDBFunctions.scalarFunction();
+                    var text = DuckDBLogicalType.of(DuckDBColumnType.VARCHAR)) {
+                builder.withName(function.sqlName())
+                        .withVarArgs(text)
+                        .withReturnType(text)
+                        .withVectorizedFunction(function::applyToRows);
+                (function == CLOCK ? builder.withVolatile() : builder).register(engine);
+            }
+        }
+    }
+
+    private void applyToRows(DuckDBDataChunkReader rows, DuckDBWritableVector results) {
+        DuckDBReadableVector[] columns = new DuckDBReadableVector[(int) rows.columnCount()];
+        Arrays.setAll(columns, rows::vector);
+        try {
+            for (long row = 0, count = rows.rowCount(); row < count; row++) {
+                results.setString(row, applyTo(columns, row));
+            }
+        } catch (MinitableException failure) {
+            throw new Raised(failure);
+        }
+    }
+
+    private @Nullable String applyTo(DuckDBReadableVector[] columns, long row) {
+        String[] given = new String[columns.length];
+        for (int column = 0; column < columns.length; column++) {
+            if (columns[column].isNull(row)) {
+                return null;
+            }
+            given[column] = columns[column].getString(row);
+            if (given[column].length() > MAX_ARGUMENT_CHARACTERS) {
+                throw SqlState.LIMIT_EXCEEDED.error(
+                        "a JSON value or a numeric is longer than " + MAX_ARGUMENT_CHARACTERS + " characters");
+            }
+        }
+        return body.apply(given);
+    }
+
+    /** The driver reports an exception by printing it. This one prints as the errors that SQL raises do. */
+    @SuppressWarnings({"OverrideThrowableToString", "serial"})
+    private static final class Raised extends RuntimeException {
+        Raised(MinitableException failure) {
+            super(failure.state().code() + ": " + failure.getMessage(), null, false, false);
+        }
+
+        @Override
+        public String toString() {
+            return String.valueOf(getMessage());
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.minitable.engine.function;
+
+import io.minitable.core.SqlState;
+import io.minitable.engine.function.Json.Kind;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** What {@code jsonb} does beyond {@code json}: its normal form, and the operators on it. */
+final class Jsonb {
+    /** An exponent makes a short text long. */
+    private static final int MAX_CHARACTERS = 2 << 20;
+
+    /** Shorter keys first, in UTF-8. */
+    private static final Comparator<String> KEY_ORDER = Comparator.comparing(
+            key -> key.getBytes(StandardCharsets.UTF_8),
+            Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned));
+
+    private Jsonb() {}
+
+    static String normalized(Json value) {
+        return write(value, new StringBuilder()).toString();
+    }
+
+    /** In their order, with the last of equal keys. */
+    static Map<String, Json> members(Json object) {
+        Map<String, Json> members = new TreeMap<>(KEY_ORDER);
+        object.members().forEach(member -> members.put(member.key(), member.value()));
+        return members;
+    }
+
+    private static StringBuilder write(Json value, StringBuilder text) {
+        if (text.length() > MAX_CHARACTERS) {
+            throw SqlState.LIMIT_EXCEEDED.error("a jsonb value is longer than " + MAX_CHARACTERS + " characters");
+        }
+        return switch (value.kind()) {
+            case NULL, BOOLEAN -> text.append(value.text());
+            case STRING -> text.append(Json.quoted(value.string()));
+            case NUMBER -> text.append(value.number().toPlainString());
+            case ARRAY -> writeArray(value.elements(), text);
+            case OBJECT -> writeObject(members(value), text);
+        };
+    }
+
+    private static StringBuilder writeArray(List<Json> elements, StringBuilder text) {
+        int start = text.append('[').length();
+        elements.forEach(element -> write(element, text.append(text.length() == start ? "" : ", ")));
+        return text.append(']');
+    }
+
+    private static StringBuilder writeObject(Map<String, Json> members, StringBuilder text) {
+        int start = text.append('{').length();
+        members.forEach((key, value) -> write(
+                value,
+                text.append(text.length() == start ? "" : ", ")
+                        .append(Json.quoted(key))
+                        .append(": ")));
+        return text.append('}');
+    }
+
+    /** {@code ?}. A string counts as a key of the array that holds it, and of itself. */
+    static boolean has(Json value, String key) {
+        return value.kind() == Kind.OBJECT
+                ? members(value).containsKey(key)
+                : asElements(value).stream().anyMatch(element -> isString(element, key));
+    }
+
+    /** {@code @>}. Only at the top does an array contain a scalar that it holds. */
+    static boolean contains(Json whole, Json part) {
+        boolean asArray = whole.kind() == Kind.ARRAY && part.kind() != Kind.ARRAY && part.kind() != Kind.OBJECT;
+        return new Containment().holds(whole, asArray ? new Json("[" + part.text() + "]") : part);
+    }
+
+    /** Each element of the one array may be tried against each of the other, so the work is counted. */
+    private static final class Containment {
+        private long charactersLeft = 10L * MAX_CHARACTERS;
+
+        boolean holds(Json whole, Json part) {
+            charactersLeft -= whole.text().length() + part.text().length();
+            if (charactersLeft < 0) {
+                throw SqlState.LIMIT_EXCEEDED.error("@> is given two arrays that are too large to compare");
+            }
+            return whole.kind() == part.kind()
+                    && switch (whole.kind()) {
+                        case OBJECT -> holdsMembers(members(whole), members(part));
+                        case ARRAY -> holdsElements(whole.elements(), part.elements());
+                        default -> SortKeys.of(whole).equals(SortKeys.of(part));
+                    };
+        }
+
+        private boolean holdsMembers(Map<String, Json> present, Map<String, Json> wanted) {
+            return wanted.entrySet().stream()
+                    .allMatch(member -> present.containsKey(member.getKey())
+                            && holds(present.get(member.getKey()), member.getValue()));
+        }
+
+        private boolean holdsElements(List<Json> present, List<Json> wanted) {
+            return wanted.stream().allMatch(element -> present.stream().anyMatch(found -> holds(found, element)));
+        }
+    }
+
+    /** {@code ||}. */
+    static String joined(Json left, Json right) {
+        if (left.kind() == Kind.OBJECT && right.kind() == Kind.OBJECT) {
+            Map<String, Json> members = members(left);
+            members.putAll(members(right));
+            return writeObject(members, new StringBuilder()).toString();
+        }
+        List<Json> elements = Stream.of(left, right)
+                .flatMap(side -> asElements(side).stream())
+                .toList();
+        return writeArray(elements, new StringBuilder()).toString();
+    }
+
+    /** {@code -}. */
+    static String without(Json value, String key) {
+        if (value.kind() == Kind.OBJECT) {
+            Map<String, Json> members = members(value);
+            members.remove(key);
+            return writeObject(members, new StringBuilder()).toString();
+        }
+        List<Json> kept = value.elements().stream()
+                .filter(element -> !isString(element, key))
+                .toList();
+        return writeArray(kept, new StringBuilder()).toString();
+    }
+
+    private static List<Json> asElements(Json value) {
+        return value.kind() == Kind.ARRAY ? value.elements() : List.of(value);
+    }
+
+    private static boolean isString(Json value, String string) {
+        return value.kind() == Kind.STRING && value.string().equals(string);
+    }
+}

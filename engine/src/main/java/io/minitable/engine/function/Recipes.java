@@ -1,0 +1,122 @@
+package io.minitable.engine.function;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BinaryOperator;
+
+/**
+ * Works out a numeric by PostgreSQL's rules. A <em>recipe</em> is its exact operands and its operators in postfix order,
+ * such as {@code 7;3;/}.
+ */
+public final class Recipes {
+    public static final char SEPARATOR = ';';
+
+    private static final int MAX_WORDS = 4_000;
+    private static final int MAX_DIGITS = 1_000;
+
+    private final Deque<BigDecimal> stack = new ArrayDeque<>();
+
+    private Recipes() {}
+
+    public static BigDecimal evaluate(String recipe) {
+        Recipes machine = new Recipes();
+        for (int start = 0, words = 1; start <= recipe.length(); words++) {
+            if (words > MAX_WORDS) {
+                throw SqlState.LIMIT_EXCEEDED.error("a numeric is computed in more than " + MAX_WORDS + " steps");
+            }
+            int separator = recipe.indexOf(SEPARATOR, start);
+            int end = separator < 0 ? recipe.length() : separator;
+            machine.stack.push(bounded(machine.apply(recipe.substring(start, end))));
+            start = end + 1;
+        }
+        return machine.stack.pop();
+    }
+
+    /** A numeric has no negative scale. */
+    static BigDecimal bounded(BigDecimal value) {
+        if (value.scale() > MAX_DIGITS || (long) value.precision() - value.scale() > MAX_DIGITS) {
+            throw tooManyDigits();
+        }
+        return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
+    }
+
+    static BigDecimal number(String text) {
+        if (text.length() > 2 * MAX_DIGITS) {
+            throw tooManyDigits();
+        }
+        try {
+            return new BigDecimal(text.trim());
+        } catch (NumberFormatException malformed) {
+            throw SqlState.INVALID_TEXT_REPRESENTATION.error("invalid input syntax for type numeric: \"" + text + "\"");
+        }
+    }
+
+    private static MinitableException tooManyDigits() {
+        return SqlState.NUMERIC_OUT_OF_RANGE.error(
+                "a numeric has more than " + MAX_DIGITS + " digits on one side of its point");
+    }
+
+    private BigDecimal apply(String word) {
+        return switch (word) {
+            case "negate" -> stack.pop().negate();
+            case "abs" -> stack.pop().abs();
+            case "sign" -> BigDecimal.valueOf(stack.pop().signum());
+            case "sqrt" -> Arithmetic.root(stack.pop());
+            case "floor" -> Arithmetic.cut(stack.pop(), 0, RoundingMode.FLOOR);
+            case "ceil" -> Arithmetic.cut(stack.pop(), 0, RoundingMode.CEILING);
+            case "trim_scale" -> stack.pop().stripTrailingZeros();
+            case "+", "-", "*", "/", "%", "round", "trunc", "fit" -> {
+                BigDecimal last = stack.pop();
+                yield binary(word, stack.pop(), last);
+            }
+            case "least" -> extreme(BigDecimal::min);
+            case "greatest" -> extreme(BigDecimal::max);
+            case "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop" -> spread(word);
+            default -> number(word);
+        };
+    }
+
+    private static BigDecimal binary(String operator, BigDecimal first, BigDecimal last) {
+        return switch (operator) {
+            case "+" -> first.add(last);
+            case "-" -> first.subtract(last);
+            case "*" -> first.multiply(last);
+            case "/" -> Arithmetic.divide(first, last);
+            case "%" -> Arithmetic.remainder(first, last);
+            case "round" -> Arithmetic.cut(first, last.intValue(), RoundingMode.HALF_UP);
+            case "trunc" -> Arithmetic.cut(first, last.intValue(), RoundingMode.DOWN);
+            default -> fitted(first, last.intValue());
+        };
+    }
+
+    private static BigDecimal fitted(BigDecimal value, int wholeDigits) {
+        if (value.signum() != 0 && value.precision() - value.scale() > wholeDigits) {
+            throw SqlState.NUMERIC_OUT_OF_RANGE.error("numeric field overflow");
+        }
+        return value;
+    }
+
+    /** The operands are followed by their count. Of equal ones the first is chosen. */
+    private BigDecimal extreme(BinaryOperator<BigDecimal> choose) {
+        int count = stack.pop().intValue();
+        BigDecimal chosen = stack.pop();
+        for (int taken = 1; taken < count; taken++) {
+            chosen = choose.apply(stack.pop(), chosen);
+        }
+        return chosen;
+    }
+
+    /** The operands are a count, a sum and a sum of squares. */
+    private BigDecimal spread(String name) {
+        BigDecimal squares = stack.pop();
+        BigDecimal sum = stack.pop();
+        BigDecimal count = stack.pop();
+        BigDecimal variance = Arithmetic.variance(
+                count, sum, squares, name.endsWith("_pop") ? count : count.subtract(BigDecimal.ONE));
+        return name.startsWith("stddev") ? Arithmetic.root(variance, variance.scale()) : variance;
+    }
+}

@@ -1,0 +1,110 @@
+package io.minitable.sql.digits;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.syntax.Query.SetOperator;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.SetOperation;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.List;
+
+/**
+ * Applies {@link Decisions} and {@link Keys} to each operator of a query. Estimates are left to the engine's doubles,
+ * since no digit of them is certain.
+ */
+final class CompareExactly {
+    private final Variables variables;
+    private final boolean estimated;
+    private boolean comparesDoubles;
+
+    CompareExactly(Variables variables, boolean estimated) {
+        this.variables = variables;
+        this.estimated = estimated;
+    }
+
+    Relation apply(Relation query) {
+        return withColumnsOf(query, Trees.rewrite(query, this::rewrite));
+    }
+
+    /** Whether some numeric that has no recipe is compared, grouped or sorted. */
+    boolean comparesDoubles() {
+        return comparesDoubles;
+    }
+
+    private Relation rewrite(Relation operator) {
+        if (operator instanceof SetOperation union
+                && union.operator() == SetOperator.UNION
+                && !union.all()
+                && union.columns().stream().anyMatch(column -> needsKey(column.type()))) {
+            return rewrite(RecipeSearch.asGroups(union));
+        } else if (!(operator instanceof SetOperation)
+                && operator.scalars().stream()
+                        .noneMatch(scalar -> Scalars.contains(
+                                scalar,
+                                part -> part.type().is(PgType.NUMERIC)
+                                        || part.type().is(PgType.JSONB)))) {
+            return operator;
+        }
+        var source = new RecipeSource(new RecipeSearch(variables), rowsOf(operator));
+        boolean readsEstimates = estimated && isFolded(source.rows());
+        Runnable onDoubles = () -> comparesDoubles = true;
+        var decisions = new Decisions(source, readsEstimates, onDoubles);
+        var keys = new Keys(source, variables, readsEstimates, onDoubles);
+        Relation decided = operator.map(
+                input -> input, scalar -> Trees.replace(scalar, part -> keys.apply(decisions.apply(part))));
+        return switch (decided) {
+            case Aggregation groups -> keys.grouped(groups);
+            case Sort sort -> {
+                List<SortKey> order = keys.order(sort.keys());
+                yield new Sort(source.rows(), order);
+            }
+            case Join join ->
+                withColumnsOf(
+                        operator,
+                        new Join(
+                                join.kind(),
+                                source.rows().inputs().getFirst(),
+                                source.rows().inputs().getLast(),
+                                join.condition()));
+            case SetOperation set ->
+                set.all() && set.operator() == SetOperator.UNION ? set : keys.unchanged(set, set.columns());
+            default -> withColumnsOf(operator, decided.map(_ -> source.rows(), scalar -> scalar));
+        };
+    }
+
+    private static boolean needsKey(SqlType type) {
+        return type.isFloatingNumeric() || type.is(PgType.JSONB);
+    }
+
+    /** The rows that an operator's expressions see. Those of a join see every pair. */
+    private static Relation rowsOf(Relation operator) {
+        return operator instanceof Join join
+                ? new Join(JoinKind.INNER, join.left(), join.right(), Constant.TRUE)
+                : operator.inputs().size() == 1 ? operator.inputs().getFirst() : Values.ONE_ROW;
+    }
+
+    private static boolean isFolded(Relation rows) {
+        return rows instanceof Aggregation
+                || rows instanceof Windowing
+                || rows.inputs().stream().anyMatch(CompareExactly::isFolded);
+    }
+
+    /** Drops the operands that were brought up. A sort keeps them, as the projection above it must stay its neighbour. */
+    private static Relation withColumnsOf(Relation original, Relation rewritten) {
+        return rewritten.columns().equals(original.columns())
+                ? rewritten
+                : new Project(rewritten, Binding.passThrough(original.columns()));
+    }
+}

@@ -1,0 +1,152 @@
+package io.minitable.sql.digits;
+
+import io.minitable.core.SqlState;
+import io.minitable.sql.function.Comparisons;
+import io.minitable.sql.function.Quotient;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.Coercions;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Rewrites the expressions that turn a floating numeric into something that is not approximate: a truth value, a rounded
+ * number or text. The engine's double decides where it is clear of the boundary, and the recipe decides near it.
+ *
+ * <pre>
+ * a / b &gt; 0.5  →  CASE WHEN a / b is nearly 0.5 THEN key("a;b;/") &gt; key("0.5") ELSE a / b &gt; 0.5 END
+ * </pre>
+ *
+ * @param textOnly leaves the other decisions to the doubles
+ * @param onDoubles is told of each comparison whose operands have no recipes
+ */
+record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
+    /** Far above the error of any chain of products and quotients. */
+    private static final String NEAR = "1e-12";
+
+    /** The words of recipes whose doubles keep their relative error. A difference, for one, can be nothing but error. */
+    private static final Pattern HARMLESS_WORD = Pattern.compile("[*/]|negate|abs|sqrt|trim_scale|-?\\d.*");
+
+    /** A layout of {@code to_char} has fewer. */
+    private static final int LAYOUT_SCALE = 16;
+
+    /** Each decision inside another's operand doubles the expression. */
+    private static final int MAX_PARTS = 200_000;
+
+    Scalar apply(Scalar part) {
+        Scalar decided = switch (part) {
+            case Cast cast
+            when cast.value().type().is(PgType.NUMERIC)
+                    && Coercions.isString(cast.type().kind()) ->
+                source.recipe(cast.value())
+                        .map(recipe -> Recipe.valueOf(recipe, cast.type()))
+                        .orElse(cast);
+            case Cast cast
+            when !textOnly && cast.value().type().isFloatingNumeric() && Numbers.isExact(cast.type()) ->
+                rounded(cast, cast.value(), cast.type().scale());
+            case Call call
+            when !textOnly
+                    && !call.arguments().isEmpty()
+                    && call.arguments().getFirst().type().isFloatingNumeric() -> call(call);
+            default -> part;
+        };
+        if (!decided.equals(part) && Trees.size(decided) > MAX_PARTS) {
+            throw new SqlState("54001").error("statement is too complex: it nests too many conditions on quotients");
+        }
+        return decided;
+    }
+
+    private Scalar call(Call call) {
+        Scalar first = call.arguments().getFirst();
+        return switch (call.name()) {
+            case "=", "<>", "<", "<=", ">", ">=", "is distinct from", "in" -> compared(call);
+            case "nullif" ->
+                Scalars.isVolatile(call)
+                        ? call
+                        : Scalars.call(
+                                "case",
+                                compared(new Call("=", call.arguments(), SqlType.BOOLEAN)),
+                                new Constant(null, call.type()),
+                                first);
+            case "floor", "ceil", "sign" -> rounded(call, first, 0);
+            case "round", "trunc" ->
+                call.type().isFixedNumeric() && call.arguments().getLast() instanceof Constant(Integer digits, var _)
+                        ? rounded(call, first, digits)
+                        : call;
+            case "to_char" ->
+                Scalars.call(
+                        "to_char",
+                        apply(Scalars.call("trunc", first, Scalars.integer(LAYOUT_SCALE))),
+                        call.arguments().getLast());
+            case "width_bucket", "equals any" -> {
+                onDoubles.run();
+                yield call;
+            }
+            default -> call;
+        };
+    }
+
+    private Scalar compared(Call call) {
+        List<Scalar> recipes = source.operands(call.arguments()).orElse(null);
+        if (recipes == null) {
+            onDoubles.run();
+            return call;
+        }
+        Scalar exact = new Call(call.name(), recipes.stream().map(Recipe::keyOf).toList(), SqlType.BOOLEAN);
+        if (!Comparisons.isComparison(call.name()) || !recipes.stream().allMatch(Decisions::keepsItsError)) {
+            return exact;
+        }
+        return new Scalar.Raw(
+                "CASE WHEN abs({0} - {1}) < " + NEAR + " * abs({1}) THEN {2} ELSE {0} " + call.name() + " {1} END",
+                Trees.append(call.arguments(), exact),
+                SqlType.BOOLEAN);
+    }
+
+    /** The boundaries are the whole and half units of the last digit. */
+    private Scalar rounded(Scalar rounding, Scalar value, int digits) {
+        Scalar recipe = Quotient.isCutExactly(value, digits) || isOfFloat(value)
+                ? null
+                : source.recipe(rounding).orElse(null);
+        if (recipe == null) {
+            return rounding;
+        }
+        Scalar exact = Recipe.valueOf(recipe, rounding.type());
+        if (digits < 0 || !source.recipe(value).filter(Decisions::keepsItsError).isPresent()) {
+            return exact;
+        }
+        String halves = "({0} * 2e" + digits + ")";
+        return new Scalar.Raw(
+                "CASE WHEN abs(" + halves + " - round(" + halves + ")) < " + NEAR + " * abs(" + halves
+                        + ") THEN {1} ELSE {2} END",
+                List.of(value, exact, rounding),
+                rounding.type());
+    }
+
+    /** A float that became a numeric has 15 digits, which a double tells apart. */
+    private static boolean isOfFloat(Scalar value) {
+        return value instanceof Cast cast
+                && (cast.value().type().is(PgType.FLOAT8) || cast.value().type().is(PgType.FLOAT4));
+    }
+
+    private static boolean keepsItsError(Scalar recipe) {
+        if (Recipe.operandOf(recipe).isPresent() || Scalars.isNull(recipe)) {
+            return true;
+        }
+        return switch (recipe) {
+            case Constant(String word, var _) -> HARMLESS_WORD.matcher(word).matches();
+            case Call choice
+            when choice.name().equals("case") || choice.name().equals("coalesce") ->
+                choice.arguments().stream().allMatch(part -> part.type().is(PgType.BOOL) || keepsItsError(part));
+            default ->
+                !Recipe.partsOf(recipe).isEmpty()
+                        && Recipe.partsOf(recipe).stream().allMatch(Decisions::keepsItsError);
+        };
+    }
+}

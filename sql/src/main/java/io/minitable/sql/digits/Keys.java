@@ -1,0 +1,180 @@
+package io.minitable.sql.digits;
+
+import io.minitable.sql.function.Builtins;
+import io.minitable.sql.function.FunctionKind;
+import io.minitable.sql.function.JsonOperators;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Frame;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * Rewrites what is sorted, grouped or counted by, where the engine's value does not compare as PostgreSQL's does: a
+ * floating numeric, and {@code jsonb}, in which 1.0 equals 1. A text that does compare so takes its place.
+ *
+ * <pre>
+ * Aggregation[k = a / b](rows)  →  Project[k = value(r)](Aggregation[key("a;b;/"), r = min("a;b;/")](rows))
+ * </pre>
+ *
+ * @param jsonOnly leaves the numerics to their doubles
+ * @param onDoubles is told of each numeric key that has no recipe
+ */
+record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable onDoubles) {
+    /** A value's key, the value as text, and the way back from that text. */
+    private record Key(Scalar compared, Scalar text, UnaryOperator<Scalar> restore) {}
+
+    private Optional<Key> of(Scalar value) {
+        if (value.type().is(PgType.JSONB)) {
+            return Optional.of(new Key(
+                    JsonOperators.sortKey(value),
+                    new Scalar.Cast(value, SqlType.TEXT),
+                    text -> new Scalar.Cast(text, value.type())));
+        }
+        if (jsonOnly || !value.type().isFloatingNumeric()) {
+            return Optional.empty();
+        }
+        Optional<Scalar> recipe = source.operand(value);
+        if (recipe.isEmpty()) {
+            onDoubles.run();
+        }
+        return recipe.map(found -> new Key(Recipe.keyOf(found), found, text -> Recipe.valueOf(text, value.type())));
+    }
+
+    private Scalar compared(Scalar value) {
+        return of(value).map(Key::compared).orElse(value);
+    }
+
+    List<SortKey> order(List<SortKey> order) {
+        return SortKey.mapAll(order, this::compared);
+    }
+
+    /** Any part of an expression. */
+    Scalar apply(Scalar part) {
+        return switch (part) {
+            case Aggregate count when count.distinct() && count.name().equals("count") -> count.map(this::compared);
+            case Aggregate aggregate when aggregate.distinct() -> unchanged(aggregate, aggregate.arguments());
+            case Aggregate ranked
+            when Builtins.kindOf(ranked.name()).equals(Optional.of(FunctionKind.ORDERED_SET)) ->
+                unchanged(ranked, ranked.children());
+            case Aggregate aggregate ->
+                new Aggregate(
+                        aggregate.name(),
+                        aggregate.arguments(),
+                        false,
+                        aggregate.filter(),
+                        order(aggregate.order()),
+                        aggregate.side(),
+                        aggregate.type());
+            case Window window -> window(window);
+            case Subquery any when any.kind() == Scalar.SubqueryKind.ANY -> amongRows(any);
+            default -> part;
+        };
+    }
+
+    /** {@code IN} and its kin compare keys only if both sides have them. */
+    private Scalar amongRows(Subquery any) {
+        var inner =
+                new Keys(new RecipeSource(new RecipeSearch(variables), any.relation()), variables, jsonOnly, onDoubles);
+        List<Scalar> operands = new ArrayList<>();
+        List<Binding> columns = new ArrayList<>();
+        for (Variable column : any.relation().columns()) {
+            Scalar operand = any.operands().get(columns.size());
+            Optional<Key> outside = of(operand);
+            Optional<Key> inside = inner.of(column);
+            boolean byKeys = outside.isPresent() && inside.isPresent();
+            operands.add(byKeys ? outside.get().compared : operand);
+            columns.add(variables.bind(column.name(), byKeys ? inside.get().compared : column));
+        }
+        return operands.equals(any.operands())
+                ? any
+                : new Subquery(
+                        any.kind(), operands, any.operator(), new Project(inner.source.rows(), columns), any.type());
+    }
+
+    /** A frame that reaches some distance needs the number itself. */
+    private Scalar window(Window window) {
+        Frame<Scalar> frame = window.frame();
+        boolean measures = frame != null
+                && frame.unit() == Frame.Unit.RANGE
+                && (frame.start().offset() != null || frame.end().offset() != null);
+        return new Window(
+                window.function(),
+                window.partition().stream().map(this::compared).toList(),
+                measures
+                        ? unchanged(
+                                window.order(),
+                                window.order().stream().map(SortKey::value).toList())
+                        : order(window.order()),
+                frame);
+    }
+
+    /** For a construct that compares these values and has no place for their keys. */
+    <T> T unchanged(T construct, List<? extends Scalar> values) {
+        if (values.stream().anyMatch(value -> value.type().is(PgType.JSONB))) {
+            throw Errors.unsupported("this comparison of jsonb values", "Cast them to text.");
+        }
+        if (!jsonOnly && values.stream().anyMatch(value -> value.type().isFloatingNumeric())) {
+            onDoubles.run();
+        }
+        return construct;
+    }
+
+    /** The groups, over the source's rows. */
+    Relation grouped(Aggregation groups) {
+        List<Binding> keys = new ArrayList<>();
+        List<Binding> aggregates = new ArrayList<>();
+        Map<Variable, Scalar> renamed = new HashMap<>();
+        Map<Variable, Scalar> restored = new HashMap<>();
+        for (Binding written : groups.keys()) {
+            Key key = of(written.value()).orElse(null);
+            keys.add(key == null ? written : variables.bind("key", key.compared));
+            if (key != null) {
+                Variable replacement = keys.getLast().variable();
+                aggregates.add(variables.bind("member", Scalars.aggregate("min", key.text)));
+                renamed.put(written.variable(), replacement);
+                // A grouping set that leaves the key out has rows, and yet no value of it.
+                restored.put(
+                        written.variable(),
+                        key.restore.apply(Scalars.unlessNull(
+                                replacement, aggregates.getLast().variable())));
+            }
+        }
+        for (Binding each : groups.aggregates()) {
+            boolean namesKeys = each.value() instanceof Aggregate aggregate
+                    && aggregate.name().equals("grouping");
+            aggregates.add(namesKeys ? new Binding(each.variable(), Trees.substitute(each.value(), renamed)) : each);
+        }
+        List<List<Variable>> sets = groups.groupingSets().stream()
+                .map(set -> set.stream()
+                        .map(key -> (Variable) renamed.getOrDefault(key, key))
+                        .toList())
+                .toList();
+        Relation regrouped = new Aggregation(source.rows(), keys, sets, aggregates);
+        return restored.isEmpty()
+                ? regrouped
+                : new Project(
+                        regrouped,
+                        groups.columns().stream()
+                                .map(column -> new Binding(column, restored.getOrDefault(column, column)))
+                                .toList());
+    }
+}

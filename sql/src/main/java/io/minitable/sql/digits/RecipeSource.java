@@ -1,0 +1,51 @@
+package io.minitable.sql.digits;
+
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import java.util.List;
+import java.util.Optional;
+
+/** The rows that an operator reads. They gain the columns that the recipes of its expressions need. */
+final class RecipeSource {
+    private final RecipeSearch search;
+    private Relation rows;
+
+    RecipeSource(RecipeSearch search, Relation rows) {
+        this.search = search;
+        this.rows = rows;
+    }
+
+    Relation rows() {
+        return rows;
+    }
+
+    /** There is none if the engine's value has the right digits already, or if it can only be a float. */
+    Optional<Scalar> recipe(Scalar value) {
+        return search.of(rows, value).map(found -> {
+            rows = found.relation();
+            return found.recipe();
+        });
+    }
+
+    /** The recipe of any number that can be had exactly. */
+    Optional<Scalar> operand(Scalar value) {
+        return recipe(value).or(() -> ScalarRecipes.asOperand(value));
+    }
+
+    /** The recipes of all the values, if each has one. */
+    Optional<List<Scalar>> operands(List<Scalar> values) {
+        List<Scalar> recipes =
+                values.stream().flatMap(value -> operand(value).stream()).toList();
+        return recipes.size() == values.size() ? Optional.of(recipes) : Optional.empty();
+    }
+
+    /** The scale of a fixed numeric in each row, if that is not simply its type's. */
+    Optional<Scalar> mixedScale(Scalar value) {
+        return search.of(rows, value)
+                .filter(_ -> value.type().isFixedNumeric())
+                .flatMap(found -> Scales.ifMixed(value, found.recipe()).map(scale -> {
+                    rows = found.relation();
+                    return scale;
+                }));
+    }
+}
