@@ -1,50 +1,70 @@
 package io.minitable.sample.refresh;
 
 import io.minitable.engine.EngineSession;
+import io.minitable.engine.TableName;
 import io.minitable.protocol.Leaders;
-import io.minitable.protocol.PartialQuery;
 import java.util.Optional;
 
 /**
  * Tells which of a table's merged cells can be among a query's leaders, so that the many others need not be joined with
- * the cells that came later. If those have moved no group by more than d, and the last leader had the total t, then no
- * group can lead that had less than t - 2d.
+ * the cells that came later. If the last leader had the total t, and later cells have moved no group by more than d, then
+ * no group can lead that had less than t - 2d.
+ *
+ * <p>A sum that is NULL sorts first, and no such bound would keep it, so the first NULL value ends their use.
  */
 final class Contenders {
-    private Contenders() {}
+    private final CellSql sql;
+    private final TableName table;
+    private final Leaders leaders;
+    private final Totals.Stored stored;
+    private long cellsSeen;
 
-    /**
-     * A condition on a merged cell. It is empty if any group may lead, even one that has no merged cell.
-     *
-     * @param merged a relation with at most one cell for each group
-     * @param later the same for the later cells
-     */
-    static Optional<String> among(
-            EngineSession session, PartialQuery query, Totals totals, String merged, String later) {
-        Leaders leaders = query.hasLeaders() ? query.getLeaders() : query.getFinishNeeds();
-        if (leaders.getCount() == 0) {
-            return Optional.empty();
+    /** The lowest total with which a merged cell may lead. It only falls, and at zero any group may. */
+    private double least;
+
+    /** Looks at the merged cells, with which the table begins. */
+    Contenders(
+            EngineSession session,
+            CellSql sql,
+            TableName table,
+            long mergedCells,
+            Leaders leaders,
+            Totals.Stored stored) {
+        this.sql = sql;
+        this.table = table;
+        this.leaders = leaders;
+        this.stored = stored;
+        this.cellsSeen = mergedCells;
+        String last = "max(" + total() + ", " + leaders.getCount() + ")[" + leaders.getCount() + "]";
+        this.least = measure(session, last, "(FROM " + table + " WHERE rowid < " + mergedCells + ")")
+                .map(total -> total * (1 - 2 * HeapAnswer.TIE))
+                .orElse(0.0);
+    }
+
+    boolean areFor(TableName cells, Leaders wanted) {
+        return table.equals(cells) && leaders.equals(wanted);
+    }
+
+    /** A condition on a merged cell, now that the table has this many. It is empty if any group may lead, even a new one. */
+    Optional<String> condition(EngineSession session, long cells) {
+        if (least > 0 && cells > cellsSeen) {
+            String unseen = sql.byGroup("(FROM " + table + " WHERE rowid >= " + cellsSeen + ")");
+            least = measure(session, "coalesce(max(abs(" + total() + ")), 0)", unseen)
+                    .map(moved -> least - 2 * moved)
+                    .orElse(0.0);
+            cellsSeen = cells;
         }
-        Optional<Totals.Stored> stored = totals.stored(leaders.getColumn() - query.getOutputsCount());
-        if (stored.isEmpty()) {
-            return Optional.empty();
-        }
-        String total = Totals.name(stored.get().total());
-        // A sum that is NULL sorts first, and no threshold would keep it.
-        String noNulls = stored.get().present() == 0
-                ? ""
-                : " WHERE NOT EXISTS (FROM (FROM %s UNION ALL FROM %s) WHERE %s <> %s)"
-                        .formatted(merged, later, Totals.name(stored.get().present()), Totals.ROWS);
-        var found = session.queryAll(
-                ("SELECT (SELECT %1$s FROM %2$s ORDER BY 1 DESC NULLS LAST LIMIT 1 OFFSET %3$d)::DOUBLE,"
-                                + " (SELECT coalesce(max(abs(%1$s::DOUBLE)), 0) FROM %4$s)%5$s")
-                        .formatted(total, merged, leaders.getCount() - 1, later, noNulls));
-        if (found.isEmpty()
-                || !(found.getFirst()[0] instanceof Double last)
-                || !(found.getFirst()[1] instanceof Double moved)) {
-            return Optional.empty();
-        }
-        double least = last - 2 * moved - Math.abs(last) * 2 * HeapAnswer.TIE;
-        return least > 0 ? Optional.of(total + " >= '" + least + "'::DOUBLE") : Optional.empty();
+        return least > 0 ? Optional.of(total() + " >= '" + least + "'::DOUBLE") : Optional.empty();
+    }
+
+    private String total() {
+        return Totals.name(stored.total());
+    }
+
+    /** An aggregate of some cells, unless it or a value that they sum is NULL. */
+    private Optional<Double> measure(EngineSession session, String aggregate, String cells) {
+        String select = "SELECT CASE WHEN bool_and(%s = %s) THEN %s::DOUBLE END FROM %s"
+                .formatted(Totals.name(stored.present()), Totals.ROWS, aggregate, cells);
+        return Optional.ofNullable((Double) session.queryAll(select).getFirst()[0]);
     }
 }

@@ -92,7 +92,7 @@ public final class KeptResult implements AutoCloseable {
             return inTable(session, planned, planned.cellsOf(allRows(planned, view, columns), reach));
         }
         String totalled = new HeapSql(query, planned.totals()).totalled(view.signedParts(columns), reach);
-        if (view.storedRows() <= owner.unstagedRows()) {
+        if (view.storedRows() <= owner.unstagedRows() || (query.getOutputsCount() == 0 && !query.hasWindow())) {
             return fill(session, heap, totalled)
                     ? heap
                     : inTable(session, planned, planned.cellsOfTotalled("(" + totalled + ")"));

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.TableName;
+import io.minitable.protocol.Leaders;
 import io.minitable.protocol.PartialQuery;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Cells in a DuckDB table, which can be many and of any type. New ones are appended, and merged now and then. */
 final class TableCells implements Cells {
@@ -18,6 +20,7 @@ final class TableCells implements Cells {
     private long count;
     private long compactCount;
     private long bytesPerCell = Long.BYTES * 8L;
+    private @Nullable Contenders contenders;
 
     /** Stores the cells that a statement selects. */
     TableCells(KeptResults owner, CellSql sql, EngineSession session, String select) {
@@ -77,9 +80,24 @@ final class TableCells implements Cells {
     private String answerByJoin(EngineSession session, PartialQuery query) {
         String merged = "(FROM " + table + " WHERE rowid < " + compactCount + ")";
         String later = sql.byGroup("(FROM " + table + " WHERE rowid >= " + compactCount + ")");
-        return Contenders.among(session, query, sql.totals(), merged, later)
+        return contending(session, query)
                 .map(contending -> sql.answerByJoin("(FROM " + merged + " WHERE " + contending + ")", "LEFT", later))
                 .orElseGet(() -> sql.answerByJoin(merged, "FULL", later));
+    }
+
+    private Optional<String> contending(EngineSession session, PartialQuery query) {
+        Leaders leaders = query.hasLeaders() ? query.getLeaders() : query.getFinishNeeds();
+        Optional<Totals.Stored> stored = leaders.getCount() == 0
+                ? Optional.empty()
+                : sql.totals().stored(leaders.getColumn() - query.getOutputsCount());
+        // Without later cells there is no join to save, and a panel that is asked only once pays nothing.
+        if (stored.isEmpty() || count == compactCount) {
+            return Optional.empty();
+        }
+        if (contenders == null || !contenders.areFor(table, leaders)) {
+            contenders = new Contenders(session, sql, table, compactCount, leaders, stored.get());
+        }
+        return contenders.condition(session, count);
     }
 
     @Override

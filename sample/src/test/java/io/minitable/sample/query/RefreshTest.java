@@ -158,8 +158,8 @@ class RefreshTest {
                 .addAggregates(aggregate(Function.COUNT, ""));
 
         for (int round = 0; round < 60; round++) {
-            int column = 1 + round % 3 / 2;
-            int count = 1 + random.nextInt(8);
+            int column = 1 + round / 40;
+            int count = 1 + round / 10 * 3 % 8;
             if (random.nextBoolean()) {
                 top.setLeaders(Panels.leaders(column, count)).setFinish("SELECT p" + column + ", #4 FROM partial");
             } else {
