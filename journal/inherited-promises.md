@@ -38,7 +38,7 @@ write again.
 ## Lives with the wrong number
 
 An old copy passes for current if no witness knows a higher life. That fails whenever a later life gets a number that is not higher. Two
-ways were known, and asking what the rule really needs found four more. All need two disks to forget at once.
+ways were known, and asking what the rule really needs found four more. A review found the last. All need two disks to forget at once.
 
 | way | fix |
 | --- | --- |
@@ -48,6 +48,7 @@ ways were known, and asking what the rule really needs found four more. All need
 | Moves have replaced all the witnesses. | A replica that joins takes over the numbers in the reports. A learner therefore hears two voters even in its first life. |
 | The witnesses have gone back to old disks, one after the other. | The same. |
 | The last witness has forgotten the later life. | The same. |
+| It forgot while that life was still joining, and counting on it. | Our first fix missed this, and a review by another model staged it. A report now names its sender's life even before that has joined. |
 
 We rejected accepting only witnesses that the closed life had itself heard from. After a move, a kill of everything and one emptied disk
 would then have blocked.

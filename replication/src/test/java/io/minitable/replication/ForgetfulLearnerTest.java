@@ -1,14 +1,13 @@
 package io.minitable.replication;
 
+import static io.minitable.replication.Packets.acknowledging;
 import static io.minitable.replication.Packets.appending;
-import static io.minitable.replication.Packets.carrying;
 import static io.minitable.replication.Packets.promoting;
-import static io.minitable.replication.Packets.sentBy;
+import static io.minitable.replication.Packets.reportsOf;
 import static io.minitable.replication.Packets.sentTo;
 import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.protocol.GroupMessage;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import io.minitable.simulation.World;
@@ -53,10 +52,9 @@ class ForgetfulLearnerTest {
         }
         long lastIndex = leader.group(GROUP).status().lastIndex();
         Predicate<Packet> lastWrite = appending(entry -> entry.getIndex() == lastIndex);
-        Predicate<Packet> itsAcknowledgement =
-                carrying(message -> message.getAppendReply().getIndex() == lastIndex);
-        Predicate<Packet> leadersReports = sentBy(leader).and(carrying(GroupMessage::hasReport));
-        network.hold(promoting().and(toOldFollowers).or(itsAcknowledgement).or(leadersReports));
+        Predicate<Packet> leadersReports = reportsOf(leader);
+        network.hold(
+                promoting().and(toOldFollowers).or(acknowledging(lastIndex)).or(leadersReports));
         world.runFor(Duration.ofMillis(50));
         assertThat(spare.group(GROUP).status().lastIndex()).isEqualTo(lastIndex);
 
@@ -65,7 +63,7 @@ class ForgetfulLearnerTest {
         world.runFor(Duration.ofMillis(50));
         network.hold(lastWrite.or(leadersReports));
         world.runFor(Duration.ofSeconds(3));
-        network.release(itsAcknowledgement);
+        network.release(acknowledging(lastIndex));
         world.runFor(Duration.ofMillis(50));
 
         loseTheLeaderForAWhile();

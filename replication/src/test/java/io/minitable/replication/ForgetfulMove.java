@@ -1,13 +1,12 @@
 package io.minitable.replication;
 
+import static io.minitable.replication.Packets.acknowledging;
 import static io.minitable.replication.Packets.appending;
-import static io.minitable.replication.Packets.carrying;
 import static io.minitable.replication.Packets.promoting;
-import static io.minitable.replication.Packets.sentBy;
+import static io.minitable.replication.Packets.reportsOf;
 import static io.minitable.replication.Packets.sentTo;
 import static io.minitable.replication.TestGroups.GROUP;
 
-import io.minitable.protocol.GroupMessage;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import io.minitable.simulation.World;
@@ -49,11 +48,9 @@ final class ForgetfulMove {
         }
         long lastIndex = leader.group(GROUP).status().lastIndex();
         Predicate<Packet> lastWrite = appending(entry -> entry.getIndex() == lastIndex);
-        Predicate<Packet> itsAcknowledgement =
-                carrying(message -> message.getAppendReply().getIndex() == lastIndex);
-        Predicate<Packet> leadersReports = sentBy(leader).and(carrying(GroupMessage::hasReport));
+        Predicate<Packet> leadersReports = reportsOf(leader);
 
-        holdMostOf(50, promoting().and(sentTo(spare).negate()), itsAcknowledgement);
+        holdMostOf(50, promoting().and(sentTo(spare).negate()), acknowledging(lastIndex));
         forgetful.restore(backup);
         holdMostOf(100, promoting(), lastWrite, leadersReports);
         for (int step = random.nextInt(1, 4); step > 0; step--) {

@@ -7,11 +7,15 @@ import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupLives;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.simulation.VirtualNetwork;
+import io.minitable.simulation.VirtualNetwork.Packet;
 import io.minitable.simulation.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -104,6 +108,45 @@ class NumberedLivesTest {
         assertThatItIsNotTrusted(copy, GROUP, first, third);
     }
 
+    @Test
+    void noOldCopyIsTrustedAfterALifeThatAWitnessForgotWhileItWasStillJoining() {
+        groups.found(GROUP, 3);
+        TestNode.Backup copy = copyAtTheEndOfALife(GROUP);
+        TestNode.Backup unaware = third.backUp();
+        Predicate<Packet> itsInquiries = sentBy(forgetful).and(carrying(GroupMessage::hasInquiry));
+        network.hold(itsInquiries.and(sentTo(first)));
+        forgetful.start();
+        world.runFor(Duration.ofMillis(100));
+        assertThat(forgetful.group(GROUP).status().waitingFor()).containsExactly(first.self);
+
+        network.hold(itsInquiries);
+        third.restore(unaware);
+        groups.await("the witness to join", () -> third.count("rejoined") == 1);
+        network.hold(itsInquiries.and(sentTo(third)));
+        assertThatItIsNotTrusted(copy, GROUP, first, third);
+    }
+
+    /** A blank replica knows no members, not even itself. */
+    @Test
+    void aWitnessThatRejoinsStoresTheLifeOfABlankReplica() {
+        groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        Predicate<Packet> itsInquiries = sentBy(forgetful).and(carrying(GroupMessage::hasInquiry));
+        network.hold(itsInquiries);
+        forgetful.restore(beforeTheGroup);
+        groups.await("a blank replica", () -> forgetful.host.group(GROUP).isPresent());
+        third.restart();
+        groups.await("the witness to join", () -> third.count("rejoined") == 1);
+
+        List<GroupLives.Witnessed> reported = new ArrayList<>();
+        network.observe(packet -> Packets.messages(packet).stream()
+                .filter(_ -> sentBy(third).test(packet))
+                .forEach(message -> reported.addAll(message.getReport().getLivesList())));
+        first.restart();
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(reported).anyMatch(life -> life.getNodeId() == forgetful.self.getId() && life.getLife() == 2);
+    }
+
     private void foundAndLiveAgain() {
         groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);
@@ -128,6 +171,7 @@ class NumberedLivesTest {
         groups.awaitSettled(groupId);
         witness.stopCleanly();
         groups.write(groupId, 10);
+        network.hold(_ -> false);
         emptied.wipe();
         forgetful.restore(copy);
         witness.start();

@@ -31,6 +31,14 @@ final class Packets {
         return carrying(message -> message.getAppend().getEntriesList().stream().anyMatch(rule));
     }
 
+    static Predicate<Packet> acknowledging(long index) {
+        return carrying(message -> message.getAppendReply().getIndex() == index);
+    }
+
+    static Predicate<Packet> reportsOf(TestNode node) {
+        return sentBy(node).and(carrying(GroupMessage::hasReport));
+    }
+
     static Predicate<Packet> promoting() {
         return appending(entry -> entry.getMembers().getVotersCount() == 4);
     }

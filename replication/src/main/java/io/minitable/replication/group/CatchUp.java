@@ -107,10 +107,9 @@ final class CatchUp<R> {
     void answer(NodeRef asker, GroupMessage.Inquiry inquiry, boolean leading) {
         GroupMessage.Report.Builder standing = GroupMessage.Report.newBuilder()
                 .setSnapshotIndex(replica.snapshotIndex())
-                .setLeading(leading);
-        if (replica.hasJoined()) {
-            standing.setJoined(true).addLives(lives.own());
-        }
+                .setJoined(replica.hasJoined())
+                .setLeading(leading)
+                .addLives(lives.own());
         report(surroundings, log, asker, inquiry, standing);
     }
 

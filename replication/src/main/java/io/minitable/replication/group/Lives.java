@@ -88,7 +88,7 @@ final class Lives {
         return life;
     }
 
-    /** This life, as others store it. */
+    /** This life, as others store it. Reports name it from the start, since it may be counting on a witness that has forgotten it. */
     GroupLives.Witnessed own() {
         return GroupLives.Witnessed.newBuilder()
                 .setNodeId(surroundings.selfId())
@@ -106,8 +106,9 @@ final class Lives {
     boolean learn(GroupMessage.Report report, long witnessId) {
         long selfId = surroundings.selfId();
         report.getLivesList().stream()
+                .filter(other -> other.getNodeId() != selfId)
                 .filter(other ->
-                        other.getNodeId() != selfId && Members.isMember(report.getMembers(), other.getNodeId()))
+                        other.getNodeId() == witnessId || Members.isMember(report.getMembers(), other.getNodeId()))
                 .forEach(other -> store(log, other));
         GroupLives.Witnessed witnessed = find(report.getLivesList(), selfId);
         if (witnessed.getLife() < life) {
