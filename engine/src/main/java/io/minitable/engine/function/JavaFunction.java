@@ -47,8 +47,8 @@ public enum JavaFunction {
             Json.of(given[0]).members().stream().map(member -> member.value().text()))),
 
     JSONB_KEY(given -> SortKeys.of(Json.of(given[0]))),
-    JSONB_HAS(given -> Boolean.toString(Jsonb.has(Json.of(given[0]), given[1]))),
-    JSONB_CONTAINS(given -> Boolean.toString(Jsonb.contains(Json.of(given[0]), Json.of(given[1])))),
+    JSONB_HAS(given -> Boolean.toString(Jsonb.has(Json.checked(given[0]), given[1]))),
+    JSONB_CONTAINS(given -> Boolean.toString(Jsonb.contains(Json.checked(given[0]), Json.of(given[1])))),
     JSONB_JOINED(given -> Jsonb.joined(Json.of(given[0]), Json.of(given[1]))),
     JSONB_WITHOUT(given -> Jsonb.without(Json.of(given[0]), given[1]));
 

@@ -62,9 +62,14 @@ record Json(String text) {
         return new Json(text.trim());
     }
 
+    static Json checked(String text) {
+        parts(text, _ -> false);
+        return of(text);
+    }
+
     static boolean isValid(String text) {
         try {
-            parts(text, _ -> false);
+            checked(text);
             return true;
         } catch (MinitableException failure) {
             if (failure.is(SqlState.LIMIT_EXCEEDED)) {
@@ -80,10 +85,7 @@ record Json(String text) {
      */
     static @Nullable Json follow(Flavor flavor, String document, List<String> steps) {
         // The first step checks the document as it reads it.
-        if (steps.isEmpty()) {
-            parts(document, _ -> false);
-        }
-        Json found = of(document);
+        Json found = steps.isEmpty() ? checked(document) : of(document);
         for (int step = 0; step < steps.size() && found != null; step++) {
             found = found.child(
                     flavor, steps.get(step).charAt(0), steps.get(step).substring(1));
@@ -91,11 +93,11 @@ record Json(String text) {
         return found;
     }
 
-    /** Of equal keys the last counts. A {@code jsonb} scalar is its own only element. */
+    /** A {@code jsonb} scalar is its own only element. */
     private @Nullable Json child(Flavor flavor, char sort, String name) {
         if (kind() == Kind.OBJECT) {
-            List<Member> named = parts(text, name::equals);
-            return named.isEmpty() || sort == 'i' ? null : named.getLast().value;
+            Json named = member(name);
+            return sort == 'i' ? null : named;
         }
         List<Member> parts = parts(text, _ -> true);
         List<Member> elements =
@@ -104,6 +106,13 @@ record Json(String text) {
         return index == null || index >= elements.size() || index < -elements.size()
                 ? null
                 : elements.get(Math.floorMod(index, elements.size())).value;
+    }
+
+    /** An object's value for a key. Of equal keys the last counts. */
+    @Nullable
+    Json member(String key) {
+        List<Member> named = parts(text, key::equals);
+        return named.isEmpty() ? null : named.getLast().value;
     }
 
     Kind kind() {

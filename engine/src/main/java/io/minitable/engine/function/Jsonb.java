@@ -65,7 +65,7 @@ final class Jsonb {
     /** {@code ?}. A string counts as a key of the array that holds it, and of itself. */
     static boolean has(Json value, String key) {
         return value.kind() == Kind.OBJECT
-                ? members(value).containsKey(key)
+                ? value.member(key) != null
                 : asElements(value).stream().anyMatch(element -> isString(element, key));
     }
 
@@ -75,27 +75,34 @@ final class Jsonb {
         return new Containment().holds(whole, asArray ? new Json("[" + part.text() + "]") : part);
     }
 
-    /** Each element of the one array may be tried against each of the other, so the work is counted. */
+    /** Each part of the one value may be tried against each of the other, so the work is counted. */
     private static final class Containment {
         private long charactersLeft = 10L * MAX_CHARACTERS;
 
         boolean holds(Json whole, Json part) {
-            charactersLeft -= whole.text().length() + part.text().length();
-            if (charactersLeft < 0) {
-                throw SqlState.LIMIT_EXCEEDED.error("@> is given two arrays that are too large to compare");
-            }
+            spend(whole);
+            spend(part);
             return whole.kind() == part.kind()
                     && switch (whole.kind()) {
-                        case OBJECT -> holdsMembers(members(whole), members(part));
+                        case OBJECT ->
+                            members(part).entrySet().stream()
+                                    .allMatch(wanted -> holdsMember(whole, wanted.getKey(), wanted.getValue()));
                         case ARRAY -> holdsElements(whole.elements(), part.elements());
                         default -> SortKeys.of(whole).equals(SortKeys.of(part));
                     };
         }
 
-        private boolean holdsMembers(Map<String, Json> present, Map<String, Json> wanted) {
-            return wanted.entrySet().stream()
-                    .allMatch(member -> present.containsKey(member.getKey())
-                            && holds(present.get(member.getKey()), member.getValue()));
+        private boolean holdsMember(Json object, String key, Json wanted) {
+            spend(object);
+            Json found = object.member(key);
+            return found != null && holds(found, wanted);
+        }
+
+        private void spend(Json read) {
+            charactersLeft -= read.text().length();
+            if (charactersLeft < 0) {
+                throw SqlState.LIMIT_EXCEEDED.error("@> is given two values that are too large to compare");
+            }
         }
 
         private boolean holdsElements(List<Json> present, List<Json> wanted) {

@@ -14,7 +14,6 @@ import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * Rewrites the expressions that turn a floating numeric into something that is not approximate: a truth value, a rounded
@@ -28,12 +27,6 @@ import java.util.regex.Pattern;
  * @param onDoubles is told of each comparison whose operands have no recipes
  */
 record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
-    /** Far above the error of any chain of products and quotients. */
-    private static final String NEAR = "1e-12";
-
-    /** The words of recipes whose doubles keep their relative error. A difference, for one, can be nothing but error. */
-    private static final Pattern HARMLESS_WORD = Pattern.compile("[*/]|negate|abs|sqrt|trim_scale|-?\\d.*");
-
     /** A layout of {@code to_char} has fewer. */
     private static final int LAYOUT_SCALE = 16;
 
@@ -100,13 +93,25 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
             return call;
         }
         Scalar exact = new Call(call.name(), recipes.stream().map(Recipe::keyOf).toList(), SqlType.BOOLEAN);
-        if (!Comparisons.isComparison(call.name()) || !recipes.stream().allMatch(Decisions::keepsItsError)) {
+        if (!Comparisons.isComparison(call.name())) {
             return exact;
         }
-        return new Scalar.Raw(
-                "CASE WHEN abs({0} - {1}) < " + NEAR + " * abs({1}) THEN {2} ELSE {0} " + call.name() + " {1} END",
-                Trees.append(call.arguments(), exact),
-                SqlType.BOOLEAN);
+        Scalar left = call.arguments().getFirst();
+
+        Scalar gap = new Scalar.Raw("abs({0} - {1})", call.arguments(), SqlType.DOUBLE);
+        Scalar byDoubles = new Scalar.Raw("{0} " + call.name() + " {1}", call.arguments(), SqlType.BOOLEAN);
+        return nearOrClear(gap, new Call("-", call.arguments(), left.type()), exact, byDoubles);
+    }
+
+    /** The gap is how far the value lies from a boundary. A value whose terms are all zero has no error. */
+    private Scalar nearOrClear(Scalar gap, Scalar value, Scalar near, Scalar clear) {
+        return new ErrorBounds(source)
+                .magnitude(value)
+                .<Scalar>map(magnitude -> new Scalar.Raw(
+                        "CASE WHEN {0} < " + ErrorBounds.RELATIVE + " * {1} THEN {2} ELSE {3} END",
+                        List.of(gap, magnitude, near, clear),
+                        near.type()))
+                .orElse(near);
     }
 
     /** The boundaries are the whole and half units of the last digit. */
@@ -117,36 +122,15 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
         if (recipe == null) {
             return rounding;
         }
-        Scalar exact = Recipe.valueOf(recipe, rounding.type());
-        if (digits < 0 || !source.recipe(value).filter(Decisions::keepsItsError).isPresent()) {
-            return exact;
-        }
         String halves = "({0} * 2e" + digits + ")";
-        return new Scalar.Raw(
-                "CASE WHEN abs(" + halves + " - round(" + halves + ")) < " + NEAR + " * abs(" + halves
-                        + ") THEN {1} ELSE {2} END",
-                List.of(value, exact, rounding),
-                rounding.type());
+        Scalar gap = new Scalar.Raw(
+                "abs(" + halves + " - round(" + halves + ")) * 5e" + (-digits - 1), List.of(value), SqlType.DOUBLE);
+        return nearOrClear(gap, value, Recipe.valueOf(recipe, rounding.type()), rounding);
     }
 
     /** A float that became a numeric has 15 digits, which a double tells apart. */
     private static boolean isOfFloat(Scalar value) {
         return value instanceof Cast cast
                 && (cast.value().type().is(PgType.FLOAT8) || cast.value().type().is(PgType.FLOAT4));
-    }
-
-    private static boolean keepsItsError(Scalar recipe) {
-        if (Recipe.operandOf(recipe).isPresent() || Scalars.isNull(recipe)) {
-            return true;
-        }
-        return switch (recipe) {
-            case Constant(String word, var _) -> HARMLESS_WORD.matcher(word).matches();
-            case Call choice
-            when choice.name().equals("case") || choice.name().equals("coalesce") ->
-                choice.arguments().stream().allMatch(part -> part.type().is(PgType.BOOL) || keepsItsError(part));
-            default ->
-                !Recipe.partsOf(recipe).isEmpty()
-                        && Recipe.partsOf(recipe).stream().allMatch(Decisions::keepsItsError);
-        };
     }
 }

@@ -60,11 +60,13 @@ public final class JsonOperators {
         String has = Literals.cast(JavaFunction.JSONB_HAS.sql("{0}", "%s"), SqlType.BOOLEAN);
         String hasEach = "CASE WHEN {0} IS NOT NULL THEN %s list_contains(list_transform({1}, lambda item: "
                 + has.formatted("item") + "), %s) END";
-        registry.define("?,jsonb_exists(jsonb, text) bool", has.formatted("{1}"));
+        registry.define("?,jsonb_exists(jsonb, text) bool", call -> ofDocument(call, has.formatted("{1}")));
         registry.define("?|,jsonb_exists_any(jsonb, _text) bool", hasEach.formatted("", true));
         registry.define("?&,jsonb_exists_all(jsonb, _text) bool", hasEach.formatted("NOT", false));
         registry.define(
-                "@>(jsonb, jsonb) bool", Literals.cast(JavaFunction.JSONB_CONTAINS.sql("{0}", "{1}"), SqlType.BOOLEAN));
+                "@>(jsonb, jsonb) bool",
+                call -> ofDocument(
+                        call, Literals.cast(JavaFunction.JSONB_CONTAINS.sql("{0}", "{1}"), SqlType.BOOLEAN)));
         registry.expand("<@(jsonb, jsonb) bool", (typing, arguments) -> typing.call("@>", arguments.reversed()));
         registry.define("||(jsonb, jsonb) jsonb", JavaFunction.JSONB_JOINED.sql("{0}", "{1}"));
         registry.define("-(jsonb, text) jsonb", JavaFunction.JSONB_WITHOUT.sql("{0}", "{1}"));
@@ -102,7 +104,7 @@ public final class JsonOperators {
         return typing.call(arguments.getFirst().type().kind().catalogName() + suffix, path);
     }
 
-    /** A chain of steps is one call, which starts from the text: the call checks it, and normalizes only what it finds. */
+    /** A chain of steps is one call, which normalizes only what it finds. */
     private static String path(Invocation call) {
         List<String> steps = steps(call.name(), call.arguments(), call.printer());
         Scalar document = call.argument(0);
@@ -111,9 +113,7 @@ public final class JsonOperators {
             steps.addAll(0, steps(inner.name(), inner.arguments(), call.printer()));
             document = inner.arguments().getFirst();
         }
-        boolean isText =
-                document instanceof Scalar.Cast cast && cast.value().type().is(PgType.TEXT);
-        steps.addFirst(call.printer().apply(isText ? document.children().getFirst() : document));
+        steps.addFirst(call.printer().apply(asWritten(document)));
         JavaFunction function = call.type().is(PgType.TEXT)
                 ? (binary ? JavaFunction.JSONB_TEXT_AT : JavaFunction.JSON_TEXT_AT)
                 : (binary ? JavaFunction.JSONB_AT : JavaFunction.JSON_AT);
@@ -127,5 +127,17 @@ public final class JsonOperators {
                 .map(step -> (step.type().isInteger() ? "'i'" : name.startsWith("->") ? "'k'" : "'e'") + " || "
                         + printer.apply(step))
                 .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static String ofDocument(Invocation call, String template) {
+        return Template.fill(
+                template,
+                call.printer().apply(asWritten(call.argument(0))),
+                call.printer().apply(call.argument(1)));
+    }
+
+    /** The text before its cast, for a function that checks its document itself. */
+    private static Scalar asWritten(Scalar document) {
+        return document instanceof Scalar.Cast cast && cast.value().type().is(PgType.TEXT) ? cast.value() : document;
     }
 }
