@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One partial query on one tablet. It answers for a chunk of rows, which DuckDB's threads read in pieces, and repeats. */
 final class TabletQuery implements PageSource {
     /** Bounds the groups that a query holds at once. */
-    private static final long MAX_CHUNK_BYTES = 64L << 20;
+    private static final long MAX_CHUNK_BYTES = 32L << 20;
 
     private final PartialQuery query;
     private final RowLayout layout;
