@@ -80,5 +80,8 @@ A node hears of a jump of the clock up to a second after its clients do, and tak
 100 ms, which covers a change of the controllers' leader. The refusal stays for 30 s after a leap, or each leap would cause the next. For
 the same reason the controllers do not leap for a server that gets none of their answers. Those three were reasoned, and only the first has a test.
 
+A review then moved a real cluster's clock by 50 minutes, for good, through the Java client's `commitAfter`, which took any number.
+Nothing used that method, so it is gone, and a client carries only timestamps that tablets gave it.
+
 The same comparison mends a clock that forced controllers start behind the tablets. An idle tablet proposes nothing while it is ahead,
 so our first version, which compared only when it proposed, missed that. A lead within the width of a node's bounds still goes unseen.

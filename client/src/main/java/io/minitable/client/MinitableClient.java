@@ -94,11 +94,6 @@ public final class MinitableClient implements AutoCloseable {
         sessions.keySet().removeIf(id -> id < newestId && catalog.table(id).isEmpty());
     }
 
-    /** Makes every write given from now on commit above the timestamp, such as one that another client reported. */
-    public void commitAfter(long timestamp) {
-        writer.commitAfter(timestamp);
-    }
-
     /** Waits for the writes that were given, then disconnects. */
     @Override
     public void close() {

@@ -1,7 +1,6 @@
 package io.minitable.client;
 
 import io.minitable.rpc.Environment;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Who a client is to the tablets: its id, its sequence of requests, and the latest time that it has seen. */
 final class Writer {
@@ -9,7 +8,6 @@ final class Writer {
     private static final long MAX_TIMESTAMP_AGE_NANOS = 10_000_000_000L;
 
     private final Environment environment;
-    private final AtomicLong latestTimestamp = new AtomicLong();
     private long id;
     private long lastSequence;
     private long seenTimestamp;
@@ -30,11 +28,10 @@ final class Writer {
         return ++lastSequence;
     }
 
-    /** Notes a tablet's present time. */
+    /** Notes a tablet's present time, above which later requests commit. */
     void saw(long timestamp) {
         seenTimestamp = Math.max(seenTimestamp, timestamp);
         seenAtNanos = environment.loop().nanoTime();
-        commitAfter(timestamp);
     }
 
     /** A recent time on the cluster's clock, or 0 to have the tablet tell us one. */
@@ -42,12 +39,7 @@ final class Writer {
         return environment.loop().nanoTime() - seenAtNanos < MAX_TIMESTAMP_AGE_NANOS ? seenTimestamp : 0;
     }
 
-    /** Makes later requests commit above the timestamp. Any thread may call. */
-    void commitAfter(long timestamp) {
-        latestTimestamp.accumulateAndGet(timestamp, Math::max);
-    }
-
     long latestTimestamp() {
-        return latestTimestamp.get();
+        return seenTimestamp;
     }
 }

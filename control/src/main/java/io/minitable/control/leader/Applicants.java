@@ -32,6 +32,7 @@ final class Applicants {
         long oldestMicros = Math.max(termStartMicros, nowMicros - VALID_MICROS);
         recent.removeIf(admitted -> admitted.livedAtMicros() < oldestMicros);
         if (livedAtMicros < oldestMicros
+                || livedAtMicros > nowMicros
                 || recent.stream()
                         .anyMatch(admitted -> admitted.livedAtMicros() >= livedAtMicros && admitted.isRivalOf(node))) {
             return false;
