@@ -116,6 +116,32 @@ committed. All but those marked as the first check's ran on `b045ae6`.
 On `b045ae6`, all 1,450 comparisons of the probes agreed. `workload` ran at 4,000 mutations a second through a kill, a pause of both sample
 servers and two emptied disks. `check` passed its 780,047 writes and 3,765 watermarks, and the slowest write took 1.0 s.
 
+## What a review of the last changes found
+
+Another model, which wrote none of them, read the changes after `559dd4e` to rejoining, the order of writes, the clock, exact scans and
+refreshes. It staged what it found, and the authors made the fixes, which it then read.
+
+| commit | finding | what became of it |
+| --- | --- | --- |
+| `442d11d` | **A lost write.** A witness stores a life that is still joining, goes back to an old disk, and rejoins. That life's report did not name it, so the witness later vouched for an older copy beside an emptied disk. Found on paper; a directed test diverged. | `78bfda9`, with that test in `NumberedLivesTest`. |
+| `5eee902` | The statements of a batch that had timed out behind a stuck tablet were all sent later. | `7a851e5`, with a test. |
+| `5eee902` | A failure to answer a statement that had matched no row could say that nothing was written, when the next one was. On paper only. | `7a851e5`, without a test. |
+| `5eee902` | Two promises were too strong. A later call can write a key before `writeInOrder` does. After `40003`, statements that a driver calls aborted may have been applied. | The docs now say so. |
+| `88b1221` | A made-up timestamp, given to the Java client's `commitAfter`, moved a real cluster's clock by 50 minutes for good. | `bddfe61` removes the method. |
+| `8eab72c` | After forced controllers had gone back in time, a late heartbeat could keep a living node out. On paper only. | `bddfe61`, without a test. |
+
+It found no fault in the rule that a learner needs the leader's log, nor in the pipelining of writes to one key. The changed fault tests
+and judges are as strict as before, with the same limits, timing, workloads and seeds.
+
+It also ran throwaway probes on local clusters, beside PostgreSQL where there is an answer to compare.
+
+| probe | result |
+| --- | --- |
+| 17,113 pgjdbc batches from 12 connections, through 16 kills and pauses of tablet servers, 183 splits, time-outs and leaps of the clock | All 16,838 that succeeded were whole, and their inserts had rising timestamps. The other 275 gave `40003`; those of inserts left a prefix. No insert met itself as a duplicate. |
+| 500 random psycopg pipelines and query strings, a fifth of them with an error | One differed: `UPDATE` with too long a value is refused even if no row matches, which PostgreSQL's generic plan lets pass. |
+| 3,735 refreshes of random panels on a 100% sample under churn, on one shard and on several | All equal. |
+| Exact scans of every type's extreme values, and scans that were cancelled or failed midway | All equal, and no server failed. |
+
 ## What the third check found
 
 **A move could still commit a write on a forgotten acknowledgement.** `cbee992` removes the old voter only once the new one has applied
