@@ -6,11 +6,16 @@ import java.time.Duration;
 
 /**
  * Gathers a busy client's requests into turns. The transport writes all that one turn has for a server at once, so it is
- * one message on the wire however many tablets it is for, and yet each tablet answers when it is ready. Turns are a third
- * of a write's round trip apart, so a cluster that slows down gets fewer and larger messages. On the loop only.
+ * one message on the wire however many tablets it is for, and yet each tablet answers when it is ready. Turns are apart
+ * by a third of what a write's round trip takes over 2 ms, so a cluster that is far or slow gets fewer and larger
+ * messages. On the loop only.
  */
 final class SendTurns {
     private static final int TURNS_A_ROUND_TRIP = 3;
+
+    /** About what a write waits for its server's own turn. A turn here gathers little that that one would not. */
+    private static final long SERVER_TURN_NANOS = Duration.ofMillis(2).toNanos();
+
     private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
     /** With fewer requests in flight, a wait would hardly ever find another for the same server. */
@@ -41,7 +46,8 @@ final class SendTurns {
         requestsInFlight++;
         return () -> {
             requestsInFlight--;
-            long wanted = Math.min(MAX_INTERVAL_NANOS, (loop.nanoTime() - startNanos) / TURNS_A_ROUND_TRIP);
+            long excessNanos = loop.nanoTime() - startNanos - SERVER_TURN_NANOS;
+            long wanted = Math.clamp(excessNanos / TURNS_A_ROUND_TRIP, 0, MAX_INTERVAL_NANOS);
             intervalNanos += (wanted - intervalNanos) / SMOOTHING_REQUESTS;
         };
     }

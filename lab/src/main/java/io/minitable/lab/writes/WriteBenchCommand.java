@@ -31,7 +31,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
             names = "--dir",
             required = true,
             paramLabel = "DIR",
-            description = "Where to make a scratch folder. It needs about 5 GB for each million rows.")
+            description = "Where to make a scratch folder. It needs about 3.5 GB for each million rows.")
     private Path dir = Path.of("");
 
     @Option(

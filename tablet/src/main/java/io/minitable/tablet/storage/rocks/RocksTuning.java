@@ -78,6 +78,8 @@ final class RocksTuning implements AutoCloseable {
                 .setBlockSize(8 << 10)
                 // With shared prefixes the index is a third of the size, and so stays in the cache.
                 .setIndexBlockRestartInterval(16)
+                // A get probes a filter in each file of level 0, and finds its part sooner among few large ones.
+                .setMetadataBlockSize(16 << 10)
                 .setPinL0FilterAndIndexBlocksInCache(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setIndexType(IndexType.kTwoLevelIndexSearch);
