@@ -37,13 +37,73 @@ path changed in between too, so the Java client's load is given as a control.
   alternating runs, 200,000 rows took 4.2, 3.5 and 3.7 s against 5.0, 4.9 and 4.5.
 - **The command line** built all its commands by reflection before it ran one.
 
-## What was left, and why
+## The second pass
 
-**A driver's batch** of single-row statements takes a commit for each, because successive statements of a connection are
-promised rising timestamps, and two tablets can only agree on an order by waiting for each other. Handing out timestamps from
-the near future fails as soon as one tablet has passed them while another has applied its share. Runs of statements for one
-tablet could share a request, but that changes the replicated state machine and its retries, and does nothing for scattered
-keys. pgjdbc's `reWriteBatchedInserts` avoids the problem.
+A driver's batch is in [sql-writes.md](sql-writes.md#batches). For the rest, these are milliseconds before (commit 559dd4e) and
+after, in three alternating runs of `bench/features --calls 250 --warm-up-rounds 1` on four cores of a machine with a load average of 30
+to 50. The tablets' write path changed in between too.
+
+| 200,000 rows | before | after | |
+| --- | --- | --- | --- |
+| `count(*)` | 114, 143, 124 | 72, 81, 98 | |
+| `GROUP BY` | 160, 206, 180 | 137, 109, 132 | |
+| sum with `LIKE` | 166, 198, 170 | 115, 107, 93 | |
+| top 10 | 180, 189, 181 | 124, 133, 111 | |
+| sum over 100 rows, cold | 15.7, 17.5, 17.7 | 9.3, 11.1, 11.9 | |
+| `UPDATE` of all rows | 2,550, 2,570, 2,750 | 2,000, 1,890, 2,120 | the Java client's control did not gain |
+| `import` of 100 rows | 783, 842, 768 | 532, 651, 646 | |
+| stream all rows | 865, 893, 837 | 771, 725, 883 | the ranges overlap |
+| `DELETE` of a sixteenth | 161, 142, 201 | 205, 230, 156 | no gain: it is one tablet's write path |
+
+**Exact queries** made and filled a table for each chunk, on one thread a tablet. Handing rows to DuckDB, for four columns in a test of
+the driver alone:
+
+| way | ns a row, four runs |
+| --- | --- |
+| appender | 696, 537, 390, 573 |
+| appender in one transaction | 344, 369, 417, 365 |
+| a table function written in Java (chosen) | 254, 140, 206, 189 |
+
+The table function also lets DuckDB's threads share a tablet. Its range is cut at keys of the smallest stratum, which costs a
+sixty-fourth of the scan. The strata themselves would not do as pieces, since one holds seven eighths of the rows. A piece is a key range
+of a snapshot, so a failed query can be run again for its message with no rows kept. Three tablets already fill four cores, so the table above
+shows little of that. With 600,000 rows in two tablets, through `pgbench`, one version after the other:
+
+| ms | before | after |
+| --- | --- | --- |
+| `count(*)` | 357, 359, 355 | 150, 145, 150 |
+| `GROUP BY` | 500, 592, 568 | 232, 214, 274 |
+| sum over 100 rows | 11.8, 9.5, 9.5 | 6.0, 6.2, 7.0 |
+| an insert: alone; beside two such scans | 1.7; 2.6 | 1.5; 2.4 |
+| a group for each row, by a `uuid` and a text | 2,690 | 2,920 |
+| eight of those at once | 8,680 | **15,700** |
+
+The last row is a loss that we did not explain. One thread a query took 14,800, so it is not the threads. Chunks of 32 MB instead of 64
+took 12,600 and slowed no other query, and were chosen; 16 MB took 12,000 and slowed `GROUP BY` by a third. The driver has no setter for
+`uuid`, which now travels as text, and may be the rest.
+
+A sum over 100 rows no longer asks the controllers for its tablet, nor the tablet who leads. What remains is mostly DuckDB's planning:
+1.0 ms in a tight loop, and about 2 in a server whose caches are cold. Fetching the rows and adding them up at the gateway would take
+about 2 ms in all, still ten times PostgreSQL's time, and need a second plan for when the range turns out to be large.
+
+**`UPDATE`, `DELETE` and a sorted `COPY`** sent their rows in key order, so one leader at a time did all the reading. The spool now gives
+its batches in turn from three places.
+
+**Start-up.** A JSON mapper, started only to read a local cluster's port, was 550 classes and nearly a third of a small `import`. That
+file is now Java properties. The rest is the JVM's loading of classes: 5,200 for a tablet server, with no wait that stands out.
+
+| `import` of 100 rows, before that change | seconds, three runs |
+| --- | --- |
+| no options | 1.53, 1.18, 1.24 |
+| only the C1 compiler, and the serial collector | 1.04, 1.03, 0.76 |
+| `-XX:+AutoCreateSharedArchive` | 2.08 as it writes the archive, 0.58, 0.77 |
+
+The archive validates itself, but a JVM that cannot write it **exits with status 1 after its work is done**. A full disk would then
+report a finished import as failed. It also cannot hold picocli's old class files. C1 alone would give up the compiler that large files
+need. The JDK's AOT cache took an empty `import` from 0.94 to 0.63 s and a node from 2.4–3.1 to 1.7 s, but needs a training run on each machine
+after each upgrade. None is used: psql takes 0.02 s either way.
+
+## What was left, and why
 
 **A read by key** crosses client, gateway, leader and a follower, since a leader holds no lease. We guessed that binding and
 planning were most of the cost. They are a third of the gateway's CPU time and a seventh of all, so no plan cache was built.
@@ -51,23 +111,10 @@ Running the gateway's client on the I/O thread saves two of its handovers betwee
 1.06, 0.71 and 0.93 in alternating runs, and nothing with 16 clients. The ranges overlap, and bulk writes would then delay
 panels, so that one-argument change was dropped.
 
-**Exact aggregates** read each row from RocksDB through three JNI calls, on one thread a tablet. Handing rows to DuckDB, for four
-columns in a test of the driver alone:
+**`System.exit`** starts the logging library, which is 65 of the 330 ms of `minitable --version`. Returning from `main` instead would
+hang any command that leaves a thread running.
 
-| way | ns a row, four runs |
-| --- | --- |
-| appender | 696, 537, 390, 573 |
-| appender in one transaction (chosen) | 344, 369, 417, 365 |
-| a table function written in Java | 254, 140, 206, 189 |
-
-A sum over 100 rows takes 55 times as long as in PostgreSQL. The table function would spare it the statements that make and fill its
-table, which are 60% of its time on the tablet's query thread. It is the next thing to try. It has no setter for `uuid` or `bytea`, and a failed query is run a second
-time to get its message, so its rows would have to be kept.
-
-**Start-up** is the JVM's loading of classes. The JDK's AOT cache took an empty `import` from 0.94 to 0.63 s and a node with all
-roles from 2.4–3.1 to 1.7 s; a dynamic CDS archive took the import to 0.71 s. A cache belongs to one build of the JDK and needs a
-training run on each machine after each upgrade. That is a new way to fail, for a second that is paid once, and psql takes 0.02 s
-either way. Neither is used.
+**A large `import`** spends half of its own time in the CSV library, and must then wait for the same write as `COPY`.
 
 ## Files as people save them
 

@@ -56,7 +56,33 @@ acknowledged increments and those plus the unknown ones.
 - `UPDATE … SET c = NULL` on a `NOT NULL` column failed even when no row had the key, because the one-write path checks
   values without reading. Running the same script on PostgreSQL 15 showed it. Such a statement now reads first.
 
-## Not done
+## Batches
 
-A pipeline's writes run one after another, because each must have a later timestamp than the last and the first error
-must stop the rest. So a driver's batch of single-row statements takes a commit for each.
+A driver's batch of 100 single-row inserts took 100 commits, and 37 times as long as in PostgreSQL. Two promises stand in the
+way: successive statements of a connection have rising timestamps, and nothing runs after the first error.
+
+**Chosen: neighbours for one tablet share a request.** One tablet can keep both promises by itself. It gives each mutation the
+next microsecond, and stops at the first duplicate key. The gateway looks ahead through the frames that have arrived, binds
+those statements without effects, and takes a statement's frames only once it has succeeded. So a duplicate key, a bad value or
+a truncated table is met again by the ordinary path, which words the error. If the tablet splits under a request, its parts go
+in turn under the same sequence number.
+
+| ms for 100 inserts, four shared cores | before, three runs | after, warm | PostgreSQL |
+| --- | --- | --- | --- |
+| keys of one account | 91, 126, 106 | 4.6, 5.1, 4.2, 3.5 | 2.1–3.2 |
+| keys scattered over three tablets | 88, 119, 85 | 74, 65, 52 | 2.3–3.7 |
+
+Those columns are not from alternating runs. In the three that alternated with "before", the JVMs were still compiling, and the
+Java client's control took twice its usual time: 8.1, 8.9 and 11.6 for one account, and 159, 128 and 145 when scattered.
+
+**A change of tablet still costs a commit**, and none of these avoids that:
+
+- *Sending on without waiting, with a lower bound on the timestamp.* A bound cannot say "after a timestamp that is not known
+  yet". And a duplicate key on one tablet would come too late to stop the next statement on another.
+- *Timestamps from the near future, chosen by the gateway.* Statements 1 and 3 commit on one tablet while a tick takes the other
+  past the timestamp of 2. No timestamp between them is then left.
+- *Reserving keys and timestamps in a first round.* In a leader's memory, a failover leaves holes in the batch, where today it is
+  not noticed. In the log, it is two-phase commit: a gateway that dies holds the tablet's time, and so the watermark.
+
+An independent review found two faults in the first version. Statements that a time limit had cancelled were still sent if their
+tablet was stuck, and an error while answering one statement could hide that the next had been written.
