@@ -14,7 +14,7 @@ PostgreSQL's `numeric` has any number of digits. DuckDB has decimals of 38, and 
 | DuckDB's `decimal_division` | Fails while binding for any operand of 38 digits, which every `sum` is ("Needed width 58"), and rounds halves to even. |
 | Quotients as `DECIMAL(38,20)` | Not built. A product of two needs scale 40, which DuckDB refuses; 18 whole digits are too few for averages of `bigint`; and 1 / 3e10 keeps 10 significant digits. |
 | Quotients as doubles | Right to 16 digits, but wrong where it shows: 201 / 200.0 is just under 1.005, and 29 / 100.0 * 100 is just under 29. |
-| **Doubles, with exact rounding** | Chosen. `round`, `floor` and the text of a plain quotient are computed in 128-bit integers. Other doubles are cut to 15 digits before they are rounded or compared. |
+| **Doubles, with exact rounding** | Chosen. `round` and `floor` of a plain quotient are computed in 128-bit integers. Other doubles are cut to 15 digits before they are rounded or compared. |
 
 The cut to 15 digits was first a `printf` on every row. Now it runs only near a half or near equality. CPU ms to group
 5 million rows, on a busy machine, against the nearest plain DuckDB expression:
@@ -35,13 +35,55 @@ a tolerance.
 
 | option | result |
 | --- | --- |
-| Exact arithmetic as a Java function in the engine | Not built. Shards lack it, and every panel with an average would need the gateway's engine. |
+| Exact arithmetic as a Java function in the engine | Not for results: every panel with an average would need the gateway's engine. |
 | Send the operands as hidden columns | Not built. `CASE` would lose its laziness, and outer joins and unions would each need rules. |
 | **Send a recipe: one text, such as `7;3;/`** | Chosen. It is plain SQL that passes through `CASE`, joins, windows and unions like any text, and Java works it out by PostgreSQL's rules of scale as the row is sent. |
 
 Median ms on a shared machine, against the same value cast to a double: an average by group 11.0 against 15.6, since it needs no
 engine now (its sum and count alone take 10.9); a listing of 60,000 quotients 215 against 120. The test now demands equal digits
 unless a notice says that a column is a float. Logarithms, powers and aggregates of quotients are left so.
+
+### Deciding by all the digits
+
+Conditions, sorting and grouping still used the double. That was recorded as a matter of the 16th digit, and was worse:
+`count(DISTINCT price / 100 + qty / 10.0)` gave 2,700 for 2,635, since equal sums have different errors.
+
+| option | result |
+| --- | --- |
+| Cut keys to 15 digits, as comparisons were | Not built. It mends that count, but not a difference that is all error, nor `qty / 3.0 * 3 < qty` (0 rows for 980). |
+| A division by 100 or 1,024 as an exact decimal | Not built. It covers few divisors, and PostgreSQL itself rounds such a quotient when it is large. |
+| Refuse at run time where two values are near | Not built. `done / total::numeric >= 1` is near on every finished row. |
+| **Work the recipe out inside the engine, in Java** | Chosen. It had been ruled out because shards lacked such functions, but every server opens its engine through one class. A call that only returns its text costs 0.3 µs. |
+
+A comparison or a rounding calls Java only near its boundary. The first version called it for every row once the value held a
+difference (534 ms for the second line below); the sum of the terms' sizes now bounds the error. A key has no such shortcut,
+because a tie is not known until the rows are sorted. Median ms of five, old and new by turns, on a 100% sample of 500,000
+rows, three cores of a busy machine:
+
+| query | before | now |
+| --- | --- | --- |
+| `WHERE a / b::numeric > 0.5` | 45 | 41 |
+| `WHERE a / b::numeric - 1 > 0.5` | 43 | 36 |
+| `GROUP BY floor(a / 7.0 * 3)`, a seventh of it on a boundary | 113 | 249 |
+| `GROUP BY b / 3.0` | 35 | 481 |
+| `ORDER BY a / b::numeric LIMIT 10` | 32 | 464 |
+| `avg(a)` by group, sorted by it | 36 | 45 |
+| `sum(CASE … ELSE 0 END)` by group, with its trailing zeros | 33 | 39 |
+
+Estimates keep their doubles above the aggregation, so the usual panels call nothing in Java, and a test holds them to that.
+Trailing zeros of a sum come from `max` of each row's scale, which is read off the recipe's shape without working it out.
+1,100 random queries that compare, group, sort and print quotients then agreed with PostgreSQL.
+
+Kahan's sum was tried for `sum(text::numeric)`, which can show `8226.42000000001`. It changed nothing, since shards write their
+own `sum`; that one keeps its notice.
+
+## JSON
+
+JSON was read by templates over DuckDB's functions, which print an object anew, so no object or array could be a value. Of 36
+new queries that use JSON, 30 were refused. With functions in Java at hand, the templates became a streaming parser that returns slices
+of the text. Three still are, for `jsonb_pretty`, a SQL/JSON path and `pg_input_is_valid`. It costs more, measured as above: grouping by `->> 'ab'`
+went from 307 to 432 ms, by a path of two steps from 382 to 481, and a filter with `@>` from 504 to 808 (1,530 while it first
+normalized the document). Keeping the templates for scalars would have kept two readers that must agree.
 
 ## Time zones
 
@@ -99,11 +141,24 @@ tokens of the written ones, and the same in `WHERE`.
 ## A hundred new dashboard queries
 
 They were written by a model without looking at the test's queries, for a schema of web events and purchases, and compared as
-text with PostgreSQL 18. None was wrong, and 13 were refused, nine of them for JSON. Now four are: `OVERLAPS`, a range type, a whole row
-in `json_agg`, and `jsonb_build_object`. On a 10% sample eleven more are refused, or were: "the top five and the rest" is a sum of totals, and
+text with PostgreSQL 18. None was wrong, and 13 were refused, nine of them for JSON. Now one is, for a range type. On a 10% sample eleven more are refused, or were: "the top five and the rest" is a sum of totals, and
 is now answered. Four of the others aggregate over days or hours, as in the busiest hour. An average of daily counts would be nearly
 right where every day is well sampled, but its maximum and spread are inflated by the sampling, and the planner cannot know which case it has.
 
 Queries taken from the sources of Grafana and Superset all ran, but for Superset's `pg_terminate_backend`. Three of the six with which Metabase
 reads a schema failed, so it could not have listed a table: `pg_stat_user_tables`, a `regclass` cast of a computed name, and the privilege functions
 that take a user.
+
+## 182 more
+
+These were written by a model in the manner of Metabase, Superset, Grafana and dbt, with cohorts, funnels, sessions and JSON, and
+on purpose with rare functions too. 87 differed from PostgreSQL: 15 in their values, one in a type (`pg_typeof` gives text), and
+71 were refused. Fourteen of the values were the quotients and trailing zeros above, and one the last digit of a
+`percentile_cont`, which still differs. 36 are still refused: for ranges, `inet`, bit strings, lookbehind (which Metabase uses to
+cut a domain), rarer layouts of `to_char`, infinite dates, and single functions.
+
+- Reading the rewrites showed a wrong answer that no query had: in a zone with summer time, `date_trunc('hour', x)` and
+  `x + span` used their operand several times, so one with `random()` in it was drawn several times. `clock_timestamp()`, once
+  it advanced, would have been too.
+- Superset stops a query with `pg_terminate_backend(pid)` over `pg_stat_activity`. The engine cannot reach sessions, so it
+  computes only the `pid`, and the gateway acts as it sends the row.

@@ -245,3 +245,4 @@ select 'now'::timestamptz = now(), 'today'::date = current_date, clock_timestamp
 select count(*) from sales where extract(second from date_trunc('hour', now() - random() * interval '3 days')) <> 0
 select regexp_substr(agent, '\d+', 1, 2), regexp_substr(agent, '(z)?curl', 1, 1, '', 1), regexp_substr(agent, 'CURL', 1, 1, 'i', 1), regexp_substr(agent, 'c', 1, 1, '', 2) from hits group by agent order by agent
 select string_to_array(tags, ',', 'a'), array_ndims(string_to_array(tags, ',')), array_positions(string_to_array(tags, ','), 'a'), date_add(signed_up, '1 month'), to_char(signed_up, 'TMMonth TMdy TMDAY') from accounts order by id limit 6
+select (at - date_trunc('day', at))::interval(0), (date_trunc('day', at) - at - interval '1 mon')::interval(1), interval '-1.5 s'::interval(0), interval '59.5 s'::interval(0) from hits order by account_id, at limit 50

@@ -33,3 +33,4 @@ select regexp_match(t, '(.??c*)?$') from mixed
 with recursive g(n, v) as (select 1, 100.0 union all select n + 1, v * 1.05 from g where n < 6) select * from g order by 1
 select jsonb_agg(distinct props::jsonb) from hits
 select json_agg(e) from (select null::int) e
+select rank(100) within group (order by ms) from hits

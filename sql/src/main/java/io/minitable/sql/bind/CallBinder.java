@@ -212,7 +212,10 @@ final class CallBinder {
     }
 
     private static void checkClauses(Call call, FunctionKind kind) {
-        if (call.withinGroup() != (kind == FunctionKind.ORDERED_SET)
+        if (call.withinGroup() && kind == FunctionKind.WINDOW) {
+            throw Errors.unsupported(
+                    call.name() + " with WITHIN GROUP", "Count the rows that come first, with FILTER.");
+        } else if (call.withinGroup() != (kind == FunctionKind.ORDERED_SET)
                 || (call.withinGroup() && call.order().size() != 1)) {
             throw Failures.wrongKind(
                     "WITHIN GROUP with one key is for percentile_cont, percentile_disc and mode, which require it");

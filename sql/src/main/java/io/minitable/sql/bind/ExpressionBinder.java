@@ -271,7 +271,7 @@ final class ExpressionBinder {
         return switch (type.kind()) {
             case VARCHAR -> typing.convert(typing.call("left", converted, size), type);
             case BPCHAR -> typing.convert(typing.call("rpad", converted, size), type);
-            case TIMESTAMP, TIMESTAMPTZ -> typing.call("round seconds", converted, size);
+            case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> typing.call("round seconds", converted, size);
             case NUMERIC, NUMERIC_ARRAY -> converted;
             default -> throw Errors.unsupported("a modifier on a cast to " + type);
         };

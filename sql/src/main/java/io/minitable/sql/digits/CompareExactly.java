@@ -57,7 +57,7 @@ final class CompareExactly {
                                         || part.type().is(PgType.JSONB)))) {
             return operator;
         }
-        var source = new RecipeSource(new RecipeSearch(variables), rowsOf(operator));
+        var source = new RecipeSource(variables, rowsOf(operator));
         boolean readsEstimates = estimated && isFolded(source.rows());
         Runnable onDoubles = () -> comparesDoubles = true;
         var decisions = new Decisions(source, readsEstimates, onDoubles);

@@ -92,8 +92,7 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable
 
     /** {@code IN} and its kin compare keys only if both sides have them. */
     private Scalar amongRows(Subquery any) {
-        var inner =
-                new Keys(new RecipeSource(new RecipeSearch(variables), any.relation()), variables, jsonOnly, onDoubles);
+        var inner = new Keys(new RecipeSource(variables, any.relation()), variables, jsonOnly, onDoubles);
         List<Scalar> operands = new ArrayList<>();
         List<Binding> columns = new ArrayList<>();
         for (Variable column : any.relation().columns()) {

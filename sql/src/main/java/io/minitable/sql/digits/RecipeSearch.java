@@ -95,7 +95,7 @@ final class RecipeSearch {
     }
 
     private Optional<Found> aggregated(Aggregation groups, Variable column) {
-        var source = new RecipeSource(this, groups.input());
+        var source = new RecipeSource(() -> this, groups.input());
         List<Binding> aggregates = new ArrayList<>(groups.aggregates());
         Function<Aggregate, Scalar> beside = other -> add(aggregates, other);
         return definition(groups.keys(), column)
@@ -109,7 +109,7 @@ final class RecipeSearch {
     }
 
     private Optional<Found> windowed(Windowing windowing, Variable column) {
-        var source = new RecipeSource(this, windowing.input());
+        var source = new RecipeSource(() -> this, windowing.input());
         List<Binding> windows = new ArrayList<>(windowing.windows());
         Window window = (Window) definition(windows, column).orElseThrow();
         Function<Aggregate, Scalar> beside = other -> add(windows, over(window, other));

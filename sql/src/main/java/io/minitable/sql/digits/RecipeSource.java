@@ -2,16 +2,24 @@ package io.minitable.sql.digits;
 
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Variables;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The rows that an operator reads. They gain the columns that the recipes of its expressions need. */
 final class RecipeSource {
-    private final RecipeSearch search;
+    private final Supplier<RecipeSearch> searches;
     private Relation rows;
 
-    RecipeSource(RecipeSearch search, Relation rows) {
-        this.search = search;
+    /** For the expressions of an operator, each of which gets a search of its own. */
+    RecipeSource(Variables variables, Relation rows) {
+        this(() -> new RecipeSearch(variables), rows);
+    }
+
+    /** For a step of a search. */
+    RecipeSource(Supplier<RecipeSearch> searches, Relation rows) {
+        this.searches = searches;
         this.rows = rows;
     }
 
@@ -21,7 +29,7 @@ final class RecipeSource {
 
     /** There is none if the engine's value has the right digits already, or if it can only be a float. */
     Optional<Scalar> recipe(Scalar value) {
-        return search.of(rows, value).map(found -> {
+        return searches.get().of(rows, value).map(found -> {
             rows = found.relation();
             return found.recipe();
         });
@@ -41,7 +49,8 @@ final class RecipeSource {
 
     /** The scale of a fixed numeric in each row, if that is not simply its type's. */
     Optional<Scalar> mixedScale(Scalar value) {
-        return search.of(rows, value)
+        return searches.get()
+                .of(rows, value)
                 .filter(_ -> value.type().isFixedNumeric())
                 .flatMap(found -> Scales.ifMixed(value, found.recipe()).map(scale -> {
                     rows = found.relation();

@@ -7,7 +7,6 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -123,9 +122,7 @@ public final class ArrayFunctions {
     }
 
     private static String joinedElements(Invocation call, String forNull) {
-        SqlType element = call.argument(0).type().element();
-        String text = Casts.sql("item", element, SqlType.TEXT).replace("{", "{{");
-        String shown = element.is(PgType.BOOL) ? "left(" + text + ", 1)" : text;
+        String shown = Casts.elementText(call.argument(0).type());
         return call.fill(joined(
                 "list_transform({0}, lambda item: coalesce(" + shown + ", " + forNull + "))",
                 Template.text(call.text(1))));

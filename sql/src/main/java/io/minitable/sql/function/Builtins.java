@@ -4,6 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.function.Builtin.Folded;
+import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.value.PgType;
 import java.util.List;
@@ -19,9 +20,14 @@ public final class Builtins {
         MathFunctions.register(REGISTRY);
         NumericFunctions.register(REGISTRY);
         TextFunctions.register(REGISTRY);
+        TextLayout.register(REGISTRY);
+        ByteFunctions.register(REGISTRY);
+        NumberLayout.register(REGISTRY);
         PatternFunctions.register(REGISTRY);
         TimeFunctions.register(REGISTRY);
         TimeFields.register(REGISTRY);
+        TimeLayout.register(REGISTRY);
+        Zones.register(REGISTRY);
         ArrayFunctions.register(REGISTRY);
         JsonFunctions.register(REGISTRY);
         JsonOperators.register(REGISTRY);
@@ -44,7 +50,7 @@ public final class Builtins {
     }
 
     private static boolean isOperator(String name) {
-        return "+-*/<>=~!@#%^&|`?".indexOf(name.charAt(0)) >= 0;
+        return Expression.Operator.CHARACTERS.indexOf(name.charAt(0)) >= 0;
     }
 
     public static MinitableException undefined(String name, List<PgType> kinds) {

@@ -104,9 +104,14 @@ public final class Casts {
                 + " '(-\\d+ \\w+) (\\d)', '\\1 +\\2', 'g')";
     }
 
-    private static String arrayText(SqlType array) {
+    /** A template for the text of an array's element, which is the {@code item} of a lambda. */
+    static String elementText(SqlType array) {
         String text = sql("item", array.element(), SqlType.TEXT).replace("{", "{{");
-        String element = array.is(PgType.BOOL_ARRAY) ? "left(" + text + ", 1)" : text;
+        return array.is(PgType.BOOL_ARRAY) ? "left(" + text + ", 1)" : text;
+    }
+
+    private static String arrayText(SqlType array) {
+        String element = elementText(array);
         String quoted = "CASE WHEN item IS NULL THEN 'NULL' WHEN regexp_matches(item, '(?i)^(null)?$|[{{}\",\\\\\\s]')"
                 + " THEN '\"' || regexp_replace(item, '[\"\\\\]', '\\\\\\0', 'g') || '\"' ELSE item END";
         String elements =

@@ -13,7 +13,7 @@ public final class IntervalAggregates {
     private IntervalAggregates() {}
 
     static void register(Registry registry) {
-        registry.define("months part(interval) int4", "year({0}) * 12 + month({0})");
+        registry.define("months part(interval) int4", TimeFunctions.MONTHS);
         registry.define("days part(interval) int4", "day({0})");
         registry.define(
                 "micros part(interval) int8", "hour({0}) * 3600000000 + minute({0}) * 60000000 + microsecond({0})");

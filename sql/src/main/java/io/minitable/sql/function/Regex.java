@@ -33,21 +33,14 @@ final class Regex {
     private static final String WORD = "\\pL\\p{Nd}_";
     private static final String SPACE =
             "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200a}\\x{2028}\\x{2029}\\x{205f}\\x{3000}";
-    private static final Map<String, String> CLASSES = Map.of(
-            "alpha",
-            "\\pL",
-            "alnum",
-            "\\pL\\p{Nd}",
-            "upper",
-            "\\p{Lu}",
-            "lower",
-            "\\p{Ll}",
-            "word",
-            WORD,
-            "space",
-            SPACE,
-            "punct",
-            "\\pP\\pS");
+    private static final Map<String, String> CLASSES = Map.ofEntries(
+            Map.entry("alpha", "\\pL"),
+            Map.entry("alnum", "\\pL\\p{Nd}"),
+            Map.entry("upper", "\\p{Lu}"),
+            Map.entry("lower", "\\p{Ll}"),
+            Map.entry("word", WORD),
+            Map.entry("space", SPACE),
+            Map.entry("punct", "\\pP\\pS"));
     private static final Pattern OPTIONS = Pattern.compile("\\(\\?([a-z]+)\\)");
     private static final Pattern TOKEN = Pattern.compile(
             "(?<escape>\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}{1,6}|.))|(?<set>\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*+\\])"

@@ -19,9 +19,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the built-in functions. A signature reads {@code name(parameter, …) result}, in the catalog's type names.
- * Several names may be joined by commas, and {@code T=int4|int8} after the result repeats it for each type. The last
- * parameter may end in {@code ...}. A result of {@code $0} has the first argument's type.
+ * Collects the built-in functions. A signature reads {@code name(parameter, …) result}, in the catalog's type names:
+ *
+ * <ul>
+ *   <li>Several names may be joined by commas, and {@code T=int4|int8} after the result repeats it for each type.
+ *   <li>A parameter may also be {@code any}, {@code element} or {@code array}, as in {@link Overload.Shape}. The last
+ *       may end in {@code ...}.
+ *   <li>A result of {@code $0} has the first argument's type, {@code $0[]} is an array of that, and {@code element} is
+ *       what the first argument holds.
+ *   <li>A name with a space in it is a step of some rewrite, which users cannot call.
+ * </ul>
  */
 final class Registry {
     private static final Pattern SIGNATURE = Pattern.compile("(.+)\\((.*?)(\\.\\.\\.)?\\) (\\S+)(?: T=(\\S+))?");
@@ -32,6 +39,7 @@ final class Registry {
         return byName.getOrDefault(name, List.of());
     }
 
+    /** A function that is NULL if an argument is, written as a {@link Template}. */
     void define(String signature, String template) {
         define(signature, call -> call.fill(template));
     }
@@ -63,6 +71,7 @@ final class Registry {
                         + ")";
     }
 
+    /** A function that the binder replaces by calls of others. */
     void expand(String signature, BiFunction<Typing, List<Scalar>, Scalar> expression) {
         add(signature, null, new Expanded(expression));
     }

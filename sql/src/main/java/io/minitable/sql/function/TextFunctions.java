@@ -1,37 +1,25 @@
 package io.minitable.sql.function;
 
-import io.minitable.core.SqlState;
 import io.minitable.sql.parse.Keywords;
-import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** Functions on text, bytes and uuids. */
+/** Functions on text, and {@code gen_random_uuid}. */
 final class TextFunctions {
     /** DuckDB builds a padded or repeated string outside of its memory limit, so the size is checked first. */
     private static final int MAX_BUILT_BYTES = 1 << 16;
 
     private static final Constant SPACE = Constant.text(" ");
-    private static final Pattern FORMAT_PART = Pattern.compile("%([0-9]{1,4}\\$)?(-?[1-9][0-9]{0,2})?([sIL%]?)|[^%]+");
 
     private TextFunctions() {}
 
     static void register(Registry registry) {
-        // A negative width pads on the right, and no width cuts.
-        registry.define(
-                "in width(text, int4) text",
-                "CASE WHEN length({0}) >= abs({1}) THEN {0} WHEN {1} < 0 THEN rpad({0}, -{1}, ' ') ELSE lpad({0}, {1}, ' ') END");
         measures(registry);
         pieces(registry);
         joins(registry);
-        bytes(registry);
         // The C library leaves ß alone, where DuckDB has a capital for it.
         registry.define(
                 "upper(text) text",
@@ -159,8 +147,6 @@ final class TextFunctions {
                                     .toList(),
                             SqlType.TEXT));
         }
-        registry.expand("format(text) text", TextFunctions::format);
-        registry.expand("format(text, any...) text", TextFunctions::format);
         registry.define(
                 "repeat(text, int4) text",
                 call -> call.fill("CASE" + tooLong(call, "strlen({0}) * {1}") + " ELSE repeat({0}, {1}) END"));
@@ -177,99 +163,6 @@ final class TextFunctions {
     static Scalar output(Typing typing, Scalar value) {
         Scalar text = typing.convert(value, SqlType.TEXT);
         return value.type().is(PgType.BOOL) ? typing.call("left", text, Scalars.integer(1)) : text;
-    }
-
-    private static Scalar format(Typing typing, List<Scalar> arguments) {
-        if (arguments.getFirst() instanceof Scalar.Parameter) {
-            return arguments.getFirst();
-        } else if (!(arguments.getFirst() instanceof Constant(String layout, var _))) {
-            throw Errors.unsupported("format with a layout that is not a constant");
-        } else {
-            List<Scalar> parts = new ArrayList<>(List.of(Constant.text("")));
-            int position = 0;
-            for (Matcher part = FORMAT_PART.matcher(layout); part.find(); ) {
-                if (part.group(3) == null || part.group().equals("%%")) {
-                    parts.add(Constant.text(part.group(3) == null ? part.group() : "%"));
-                    continue;
-                }
-                position = part.group(1) == null
-                        ? position + 1
-                        : Integer.parseInt(part.group(1).replace("$", ""));
-                if (position < 1 || position >= arguments.size()) {
-                    throw SqlState.INVALID_PARAMETER_VALUE.error("too few arguments for format()");
-                }
-                Scalar text = formatted(typing, part.group(3), output(typing, arguments.get(position)));
-                parts.add(
-                        part.group(2) == null
-                                ? text
-                                : typing.call(
-                                        "in width",
-                                        typing.call("concat", text),
-                                        Scalars.integer(Integer.parseInt(part.group(2)))));
-            }
-            return typing.call("concat", parts);
-        }
-    }
-
-    private static Scalar formatted(Typing typing, String conversion, Scalar text) {
-        return switch (conversion) {
-            case "s" -> text;
-            case "I" -> typing.call("quote_ident", text);
-            case "L" -> typing.call("quote_nullable", text);
-            default -> throw Errors.unsupported("a format specifier other than %s, %I and %L");
-        };
-    }
-
-    private static void bytes(Registry registry) {
-        registry.same("md5(T) text T=text|bytea");
-        registry.define("length,octet_length(bytea) int4", "octet_length({0})");
-        registry.define(
-                "get_byte(bytea, int4) int4",
-                "CASE WHEN {1} < 0 OR {1} >= octet_length({0}) THEN "
-                        + Template.error("2202E", "byte index out of range")
-                        + " ELSE CAST('0x' || substr(hex({0}), 2 * {1} + 1, 2) AS INTEGER) END");
-        registry.define(
-                "substr,substring(bytea, int4, int4) bytea",
-                call -> "unhex("
-                        + call.printer()
-                                .apply(Scalars.call(
-                                        "substr",
-                                        Scalars.call("encode", call.argument(0), Constant.text("hex")),
-                                        Scalars.call(
-                                                "-",
-                                                Scalars.call("*", call.argument(1), Scalars.integer(2)),
-                                                Scalars.integer(1)),
-                                        Scalars.call("*", call.argument(2), Scalars.integer(2))))
-                        + ")");
-        registry.define("sha256(bytea) bytea", "unhex(sha256({0}))");
-        registry.define(
-                "encode(bytea, text) text",
-                call -> call.fill(
-                        switch (call.text(1).toLowerCase(Locale.ROOT)) {
-                            case "hex" -> "lower(hex({0}))";
-                            case "base64" -> "regexp_replace(base64({0}), '.{{76}', '\\0' || chr(10), 'g')";
-                            default -> throw Errors.unsupported("an encoding other than hex and base64");
-                        }));
-        registry.define(
-                "decode(text, text) bytea",
-                call -> call.fill(
-                        switch (call.text(1).toLowerCase(Locale.ROOT)) {
-                            case "hex" ->
-                                "CASE WHEN length({0}) % 2 = 1 THEN "
-                                        + Template.error("22023", "invalid hexadecimal data: odd number of digits")
-                                        + " ELSE unhex({0}) END";
-                            case "base64" -> "from_base64(regexp_replace({0}, '\\s', '', 'g'))";
-                            default -> throw Errors.unsupported("an encoding other than hex and base64");
-                        }));
-        registry.define("convert_to(text, text) bytea", call -> utf8(call, "encode({0})"));
-        registry.define("convert_from(bytea, text) text", call -> utf8(call, "decode({0})"));
-    }
-
-    private static String utf8(Invocation call, String template) {
-        if (!call.text(1).matches("(?i)utf-?8")) {
-            throw Errors.unsupported("an encoding other than UTF8");
-        }
-        return call.fill(template);
     }
 
     /**

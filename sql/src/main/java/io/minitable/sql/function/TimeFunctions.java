@@ -20,16 +20,17 @@ final class TimeFunctions {
 
     private static final long MONTH_MICROS = 30 * TimeFields.DAY_MICROS;
 
+    /** A template for the whole months of an interval. */
+    static final String MONTHS = "(year({0}) * 12 + month({0}))";
+
     private TimeFunctions() {}
 
     static void register(Registry registry) {
-        Zones.register(registry);
+
         current(registry);
         arithmetic(registry);
         intervals(registry);
         constructors(registry);
-        TimeLayout.register(registry);
-        NumberLayout.register(registry);
     }
 
     private static void current(Registry registry) {
@@ -162,6 +163,10 @@ final class TimeFunctions {
     }
 
     private static void intervals(Registry registry) {
+        registry.define(
+                "round seconds(interval, int4) interval",
+                call -> call.fill("({0} + to_microseconds(round(microsecond({0}), "
+                        + (Math.min((Integer) call.constant(1), 6) - 6) + ") - microsecond({0})))"));
         registry.same("*(interval, float8) interval");
         registry.swapped("*(float8, interval) interval");
         registry.define(
@@ -170,11 +175,12 @@ final class TimeFunctions {
                         + " + (make_timestamp(epoch_us({0}) % " + MONTH_MICROS + ") - make_timestamp(0)))");
         registry.define(
                 "justify_days(interval) interval",
-                "invoke(lambda span: to_months(CAST(span // 30 AS INTEGER)) + to_days(CAST(span % 30 AS INTEGER)) + to_microseconds(epoch_us({0}) - span * 86400000000), (year({0}) * 12 + month({0})) * 30 + day({0}))");
+                "invoke(lambda span: to_months(CAST(span // 30 AS INTEGER)) + to_days(CAST(span % 30 AS INTEGER)) + to_microseconds(epoch_us({0}) - span * "
+                        + TimeFields.DAY_MICROS + "), " + MONTHS + " * 30 + day({0}))");
         registry.define(
                 "justify_hours(interval) interval",
-                "(to_months(CAST(year({0}) * 12 + month({0}) AS INTEGER))"
-                        + " + (make_timestamp(epoch_us({0}) - (year({0}) * 12 + month({0})) * " + MONTH_MICROS
+                "(to_months(CAST(" + MONTHS + " AS INTEGER))"
+                        + " + (make_timestamp(epoch_us({0}) - " + MONTHS + " * " + MONTH_MICROS
                         + ") - make_timestamp(0)))");
 
         registry.define("/(interval, float8) interval", "\"/\"({0}, {1})");

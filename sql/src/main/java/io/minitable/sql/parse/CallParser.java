@@ -80,6 +80,7 @@ final class CallParser {
         return Call.of("position", expressions.expression(), sought);
     }
 
+    /** {@code overlay(a PLACING b FROM start FOR length)}. {@code substring} may have {@code FOR} first, or alone. */
     private Call keywordArguments(String name) {
         List<Expression> arguments = new ArrayList<>(expressions.list());
         if (tokens.accept("placing")) {

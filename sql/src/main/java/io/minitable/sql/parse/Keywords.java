@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The words that PostgreSQL does not allow as the name of a table or column unless they are quoted. */
+/** PostgreSQL's keywords, by what they may name without quotes. */
 public final class Keywords {
+    /** These may name nothing. */
     private static final Set<String> RESERVED = words("""
       all analyse analyze and any array as asc asymmetric both case cast check collate column constraint create
       current_catalog current_date current_role current_time current_timestamp current_user default deferrable desc
@@ -37,6 +38,7 @@ public final class Keywords {
         return Set.of(text.split("\\s+"));
     }
 
+    /** The words that cannot name a table or a column, in order. */
     public static List<String> reserved() {
         return Stream.concat(RESERVED.stream(), FUNCTION_NAMES_ONLY.stream())
                 .sorted()

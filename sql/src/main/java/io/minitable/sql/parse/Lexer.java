@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Expression.Operator;
 import io.minitable.sql.value.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
@@ -13,7 +14,6 @@ import java.util.regex.Pattern;
 /** Cuts text into PostgreSQL's tokens, with {@code standard_conforming_strings} on. */
 final class Lexer {
     private static final int MAX_NAME_BYTES = 63;
-    private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final Pattern NUMBER =
             Pattern.compile("0[xX][0-9a-fA-F_]{1,64}+|0[oO][0-7_]{1,64}+|0[bB][01_]{1,128}+"
                     + "|(?:[0-9][0-9_]*+(?:\\.(?!\\.)[0-9_]*+)?|\\.[0-9][0-9_]*+)(?:[eE][-+]?[0-9]++)?");
@@ -48,7 +48,7 @@ final class Lexer {
             return dollar(start);
         } else if ((isDigit(first) || first == '.') && take(NUMBER)) {
             return number(start);
-        } else if (OPERATOR_CHARACTERS.indexOf(first) >= 0) {
+        } else if (Operator.CHARACTERS.indexOf(first) >= 0) {
             return operator(start);
         }
         position += text.startsWith("::", start) || text.startsWith(":=", start) ? 2 : 1;
@@ -248,7 +248,7 @@ final class Lexer {
         do {
             standard &= "+-*/<>=".indexOf(at(position++)) >= 0;
         } while (position - start < MAX_NAME_BYTES
-                && OPERATOR_CHARACTERS.indexOf(at(position)) >= 0
+                && Operator.CHARACTERS.indexOf(at(position)) >= 0
                 && !text.startsWith("--", position)
                 && !text.startsWith("/*", position));
         while (standard && position - start > 1 && (at(position - 1) == '+' || at(position - 1) == '-')) {

@@ -119,10 +119,11 @@ final class OperandParser {
         } else if (VALUE_KEYWORDS.contains(word) && tokens.accept(word)) {
             return tokens.at("(") ? calls.call(List.of(word)) : Call.of(word);
         }
-        return atStandardType() ? typedLiteral(TypeParser.parse(tokens)) : named();
+        return atTypedLiteral() ? typedLiteral(TypeParser.parse(tokens)) : named();
     }
 
-    private boolean atStandardType() {
+    /** Whether a type comes next, as the start of a literal such as {@code date '2024-01-01'}. */
+    private boolean atTypedLiteral() {
         Token second = tokens.peek(1);
         return second.kind() == Kind.STRING
                 || tokens.at("double", "precision")

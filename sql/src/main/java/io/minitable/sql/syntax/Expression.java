@@ -39,8 +39,11 @@ public sealed interface Expression {
     /** The keyword {@code DEFAULT} in {@code VALUES} or {@code SET}. */
     record Default() implements Expression {}
 
-    /** A symbol such as {@code +}, or one of {@code and, or, not, is null, is distinct from}. */
+    /** A symbol such as {@code +}, {@code []} or {@code [:]} for a subscript or a slice, or keywords such as {@code is null}. */
     record Operator(String name, List<Expression> operands) implements Expression {
+        /** What a symbol is made of. */
+        public static final String CHARACTERS = "+-*/<>=~!@#%^&|`?";
+
         public static Operator of(String name, Expression... operands) {
             return new Operator(name, List.of(operands));
         }

@@ -65,7 +65,7 @@ public sealed interface Scalar {
         }
     }
 
-    /** DuckDB SQL from the planner, never from a user, with {@code {0}} where the first argument goes. */
+    /** DuckDB SQL from a rewrite, never from a user, with {@code {0}} where the first argument goes. */
     record Raw(String template, List<Scalar> arguments, SqlType type) implements Scalar {
         @Override
         public Raw map(UnaryOperator<Scalar> mapper) {

@@ -39,7 +39,7 @@ public final class TypeNames {
         }
         boolean valid = switch (kind) {
             case VARCHAR, BPCHAR -> first >= 1 && first <= MAX_CHARACTERS;
-            case TIME, TIMESTAMP, TIMESTAMPTZ -> first >= 0;
+            case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> first >= 0;
             default -> false;
         };
         if (!valid || modifiers.size() > 1) {

@@ -141,4 +141,14 @@ class BinderTest {
                         MinitableException.class,
                         error -> assertThat(error.state().code()).isEqualTo(code));
     }
+
+    @Test
+    void conditionsOnQuotientsCannotDoubleTheStatementWithoutEnd() {
+        String value = "price / 3";
+        for (int depth = 0; depth < 40; depth++) {
+            value = "(case when " + value + " > 1 then price / 7 else 1 end)";
+        }
+        String sql = "select " + value + " from t";
+        assertThatThrownBy(() -> OneTable.compile(sql)).hasMessageContaining("too complex");
+    }
 }

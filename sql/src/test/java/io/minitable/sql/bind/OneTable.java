@@ -3,10 +3,10 @@ package io.minitable.sql.bind;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
+import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Relation;
@@ -16,11 +16,9 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
-/** A namespace with the table {@code t}, and the front end from text to DuckDB SQL over it. */
-final class OneTable implements Namespace {
-    static final OneTable NAMESPACE = new OneTable();
+/** The front end, from text to DuckDB SQL, over the table {@code t}. */
+final class OneTable {
 
     private static final Table TABLE = new Table.Stored(
             "t",
@@ -32,6 +30,12 @@ final class OneTable implements Namespace {
                             Column.of("at", ColumnType.TIMESTAMPTZ),
                             new Column("price", ColumnType.numeric(8, 2), false, BigDecimal.TEN)),
                     "id"));
+
+    /** Noon of the day on which summer time began. */
+    static final Namespace NAMESPACE =
+            new FixedNamespace(List.of(TABLE), ZoneId.of("Europe/Berlin"), Instant.parse("2024-03-31T12:00:00Z"));
+
+    private OneTable() {}
 
     static BoundQuery query(String sql, Parameters parameters) {
         return Binder.bindQuery(Parser.parseQuery(sql), NAMESPACE, parameters);
@@ -47,8 +51,9 @@ final class OneTable implements Namespace {
         for (Statement statement : Parser.parse(sql)) {
             if (statement instanceof Query query) {
                 Binder.bindQuery(query, NAMESPACE, Parameters.toDescribe(List.of()));
-                printed.add(DuckDbSql.query(withoutScans(
-                        Binder.bindQuery(query, NAMESPACE, Parameters.NONE).relation())));
+                BoundQuery bound = Binder.bindQuery(query, NAMESPACE, Parameters.NONE);
+                printed.add(DuckDbSql.query(withoutScans(ExactDigits.of(bound.relation(), bound.variables(), false)
+                        .relation())));
             } else if (statement instanceof Statement.Write write) {
                 Binder.bindWrite(write, NAMESPACE, Parameters.NONE);
             }
@@ -59,25 +64,5 @@ final class OneTable implements Namespace {
     private static Relation withoutScans(Relation relation) {
         return Trees.rewrite(
                 relation, each -> each instanceof Relation.Scan scan ? new Relation.Raw("t", scan.columns()) : each);
-    }
-
-    @Override
-    public Optional<Table> table(Name name) {
-        return name.name().equals("t") ? Optional.of(TABLE) : Optional.empty();
-    }
-
-    @Override
-    public List<Routine> routines(Name name) {
-        return List.of();
-    }
-
-    @Override
-    public ZoneId timeZone() {
-        return ZoneId.of("Europe/Berlin");
-    }
-
-    @Override
-    public Instant now() {
-        return Instant.parse("2024-03-31T12:00:00Z");
     }
 }

@@ -8,27 +8,16 @@ import static org.assertj.core.api.Assertions.within;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.estimate.Caveat;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class EstimatesTest {
-    @AutoClose
-    private static LocalTables tables;
-
-    @BeforeAll
-    static void load(@TempDir Path directory) {
-        tables = Crawl.load(directory);
-    }
+class EstimatesTest extends OnCrawlTables {
 
     /** Each query, and then what it must equal on the rows of the 10% sample, whose place {@code #} marks. */
     static Stream<List<String>> scaled() {

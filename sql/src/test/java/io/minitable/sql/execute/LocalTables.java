@@ -18,9 +18,8 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.FixedNamespace;
 import io.minitable.sql.bind.Parameters;
-import io.minitable.sql.bind.Routine;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Estimates;
@@ -32,15 +31,12 @@ import io.minitable.sql.parse.Parser;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,7 +44,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  * Tables in memory, cut into a given number of parts, on which queries run through the real planner and engine. Its
  * {@link #unsplit} twin gives the engine the bound query as it is.
  */
-final class LocalTables implements Namespace, AutoCloseable {
+final class LocalTables implements AutoCloseable {
     private final Engine engine;
     private final Map<String, Stored> tables = new LinkedHashMap<>();
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
@@ -104,7 +99,11 @@ final class LocalTables implements Namespace, AutoCloseable {
     }
 
     BoundQuery bind(String sql) {
-        return Binder.bindQuery(Parser.parseQuery(sql), this, Parameters.NONE);
+        var namespace = new FixedNamespace(
+                tables.values().stream().map(Stored::table).toList(),
+                ZoneOffset.UTC,
+                Crawl.START.plus(Duration.ofDays(3)));
+        return Binder.bindQuery(Parser.parseQuery(sql), namespace, Parameters.NONE);
     }
 
     List<List<@Nullable Object>> run(String sql, @Nullable String rate, int parts) {
@@ -219,26 +218,6 @@ final class LocalTables implements Namespace, AutoCloseable {
 
     private static List<SqlType> types(Table table) {
         return table.columns().stream().map(Table.Field::type).toList();
-    }
-
-    @Override
-    public Optional<Table> table(Name name) {
-        return Optional.ofNullable(tables.get(name.name())).map(Stored::table);
-    }
-
-    @Override
-    public List<Routine> routines(Name name) {
-        return List.of();
-    }
-
-    @Override
-    public ZoneId timeZone() {
-        return ZoneOffset.UTC;
-    }
-
-    @Override
-    public Instant now() {
-        return Crawl.START.plus(Duration.ofDays(3));
     }
 
     @Override

@@ -6,29 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.plan.Read;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SplitQueriesTest {
-    @AutoClose
-    private static LocalTables tables;
-
-    @BeforeAll
-    static void load(@TempDir Path directory) {
-        tables = Crawl.load(directory);
-    }
+class SplitQueriesTest extends OnCrawlTables {
 
     /** {@code #} marks where TABLESAMPLE goes. */
     static Stream<String> queries() {
@@ -188,6 +177,18 @@ class SplitQueriesTest {
         assertThat(DirectQuery.canRun(
                         tables.prepare(panel, "1%").plan((_, _) -> false, 1L).finalQuery()))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT floor(extract(epoch FROM fetched) / 300) * 300, round(avg(bytes), 1) FROM docs GROUP BY 1",
+                "SELECT lang, sum(CASE WHEN ok THEN cost ELSE 0 END) FROM docs GROUP BY 1 HAVING avg(cost) > 1 ORDER BY avg(bytes)"
+            })
+    void usualEstimatesCallNoFunctionInJava(String panel) {
+        assertThat(tables.prepare(panel, "1%").plan((_, _) -> false, 1L).toString())
+                .contains("SUM")
+                .doesNotContain("java_");
     }
 
     @Test
