@@ -3,6 +3,7 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.statistics.Histogram;
+import io.minitable.sql.statistics.Moments;
 import io.minitable.sql.statistics.TableTail;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -54,6 +55,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
         return aggregates.add(SampleAggregates.quantileBound(percentile, scaling.fraction()));
     }
 
+    /** The inputs are the components of {@link Moments}, in their order, and then the table's tail on that side. */
     private Scalar moments(Aggregate aggregate, Formula formula) {
         Scalar value = new Scalar.Raw("CAST({0} AS DOUBLE)", aggregate.arguments(), SqlType.DOUBLE);
         List<Scalar> moments = new ArrayList<>();

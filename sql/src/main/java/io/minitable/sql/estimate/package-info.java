@@ -4,6 +4,9 @@
  * <p>Counts and sums are multiplied by the inverse of the sampled fraction exactly once, where sampled rows are first
  * aggregated. To know where that is, and whether the result would mean anything, each relation gets a lineage: what its
  * rows stand for, which of its columns are the sampled key, and which are estimates already.
+ *
+ * <p>The bounds of a sum or an average also ask for a {@link io.minitable.sql.estimate.Survey survey} of their table. Such a
+ * query is rewritten twice: first to learn what it asks, and again with the answers as constants.
  */
 @NullMarked
 package io.minitable.sql.estimate;

@@ -33,7 +33,7 @@ public record Amounts(Moments values, double fraction, TableTail table) {
 
     public double sumLow() {
         Amounts mirrored = mirrored();
-        double low = -mirrored.unclippedSumHigh();
+        double low = negated(mirrored.unclippedSumHigh());
         // Values of one sign are taken to go on that way, so what was seen is a bound in itself.
         return values.min() >= 0 && mirrored.staysBelowZero() ? Math.max(low, values.sum()) : low;
     }
@@ -44,29 +44,29 @@ public record Amounts(Moments values, double fraction, TableTail table) {
 
     public double averageLow() {
         Amounts mirrored = mirrored();
-        double low = -mirrored.averageHigh();
+        double low = negated(mirrored.averageHigh());
         return values.min() >= 0 && mirrored.staysBelowZero() ? Math.max(low, 0) : low;
     }
 
     public double averageHigh() {
         double count = values.count();
-        double deviations = values.squaredDeviations();
-        double variance = deviations == 0 ? 0 : deviations * count / (count - 1);
-        double skew = deviations == 0
-                ? 0
-                : Math.clamp(values.cubedDeviations() / deviations, -values.below(), values.above());
-        boolean isOtherSideOpen = count < FEW_VALUES && values.below() > values.above();
-        double step = isOtherSideOpen && values.max() <= 0 ? 0 : values.above();
-        // Values that are all the same, as of a flag that is nearly always set, say nothing of how far others may lie.
-        boolean isOpen = values.min() == values.max() || (count < FEW_VALUES && values.above() > values.below());
-        double unseen = isOpen ? Double.POSITIVE_INFINITY : UnseenValue.IN_AVERAGE.addition(values, step);
-        double spread = (isOtherSideOpen ? ONE_SIDED_Z : Bounds.Z) * Math.sqrt(variance);
-        double reach = ownReach(spread, skew, values.max(), step, unseen);
+        boolean isLowOpen = count < FEW_VALUES && values.below() > values.above();
+        // Few values of one sign have no tail on the side of zero.
+        double step = isLowOpen && values.max() <= 0 ? 0 : values.above();
+        double spread = (isLowOpen ? ONE_SIDED_Z : Bounds.Z) * Math.sqrt(values.variance());
+        double reach = ownReach(spread, values.centralSkew(), values.max(), step, unseenInAverage(step));
         Excess excess = table.beyond(values.max(), count, fraction);
         if (excess.total() > values.above()) {
-            reach = Math.max(reach, tableReach(excess, variance, skew));
+            reach = Math.max(reach, tableReach(excess, values.variance(), values.centralSkew()));
         }
         return Math.min(values.mean() + Math.sqrt(1 - fraction) * reach / count, ceiling());
+    }
+
+    /** Values that are all the same, as of a flag that is nearly always set, say nothing of how far others may lie. */
+    private double unseenInAverage(double step) {
+        boolean isOpen =
+                values.min() == values.max() || (values.count() < FEW_VALUES && values.above() > values.below());
+        return isOpen ? Double.POSITIVE_INFINITY : UnseenValue.IN_AVERAGE.addition(values, step);
     }
 
     private double unclippedSumHigh() {
@@ -87,12 +87,14 @@ public record Amounts(Moments values, double fraction, TableTail table) {
     /** How far above the sample's total the truth may lie, if its values reach the edge, where one adds the step. */
     private double ownReach(double spread, double skew, double edge, double step, double unseen) {
         double headroom = Math.max(0, ceiling() - edge);
+        // A ceiling limits the unseen value, unless all the values lie at it and so leave nothing to scale it by.
         double possible =
                 headroom > 0 || step > 0 ? Math.min(unseen, LACKING * headroom + UNDERCOUNTED * step) : unseen;
         double shiftWeight = step > 0 ? 1 : 1 + BARE_SIDE_SHIFT / Math.sqrt(Math.max(1, values.nonZero()));
         return Math.max(0, Math.hypot(spread, possible) + shiftWeight * SKEW_SHIFT * skew);
     }
 
+    /** The same, if the group is like the table. It counts only for an excess above the step, which the other allows for. */
     private static double tableReach(Excess excess, double variance, double skew) {
         return excess.total() + Bounds.Z * Math.sqrt(variance + excess.variance()) + SKEW_SHIFT * skew;
     }
@@ -103,8 +105,14 @@ public record Amounts(Moments values, double fraction, TableTail table) {
         return ceiling >= values.max() ? ceiling : Double.POSITIVE_INFINITY;
     }
 
+    /** Whether the table gives no reason to expect positive values in a group that shows none. */
     private boolean staysBelowZero() {
         return table.beyond(0, values.count(), fraction).total() == 0;
+    }
+
+    /** The operator would turn zero into a negative zero, which clients print with its sign. */
+    private static double negated(double value) {
+        return 0 - value;
     }
 
     private Amounts mirrored() {

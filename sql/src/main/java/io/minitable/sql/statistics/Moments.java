@@ -40,13 +40,20 @@ public record Moments(
         return Math.pow(roots / nonZero, 2);
     }
 
-    /** Around the mean. Rounding spoils them where the values lie far from zero, but the extremes still bound them. */
-    double squaredDeviations() {
-        double farthest = Math.max(above(), below());
-        return Math.max(farthest * farthest, Math.min(squares - mean() * sum, count * above() * below()));
+    /** The variance of a total of so many values, estimated without bias. */
+    double variance() {
+        return squaredDeviations() == 0 ? 0 : squaredDeviations() * count / (count - 1);
     }
 
-    double cubedDeviations() {
-        return cubes - 3 * mean() * squares + 2 * mean() * mean() * sum;
+    /** The third moment about the mean over the second: a distance, which is positive if the tail lies above. */
+    double centralSkew() {
+        double cubedDeviations = cubes - 3 * mean() * squares + 2 * mean() * mean() * sum;
+        return squaredDeviations() == 0 ? 0 : Math.clamp(cubedDeviations / squaredDeviations(), -below(), above());
+    }
+
+    /** Rounding spoils central moments where the values lie far from zero, but the extremes still bound them. */
+    private double squaredDeviations() {
+        double farthest = Math.max(above(), below());
+        return Math.max(farthest * farthest, Math.min(squares - mean() * sum, count * above() * below()));
     }
 }

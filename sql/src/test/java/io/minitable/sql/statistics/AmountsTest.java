@@ -1,0 +1,91 @@
+package io.minitable.sql.statistics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AmountsTest {
+    private static final double FRACTION = 0.01;
+
+    /** Sorted, and with no negative zeros. */
+    private static double[] draw(int count, RandomGenerator random) {
+        Distribution distribution = Distribution.SEEN.get(random.nextInt(Distribution.SEEN.size()));
+        double scale = new double[] {1, -1, 1e-30, 1e30, 0}[random.nextInt(5)];
+        return DoubleStream.generate(() -> 0 + scale * distribution.values().applyAsDouble(random))
+                .limit(count)
+                .sorted()
+                .toArray();
+    }
+
+    /** Sorted, with so many copies of the last value. */
+    private static double[] digitsAnd(int digits, int copies, double last) {
+        return DoubleStream.concat(
+                        DoubleStream.iterate(1, digit -> digit % 9 + 1).limit(digits),
+                        DoubleStream.generate(() -> last).limit(copies))
+                .sorted()
+                .toArray();
+    }
+
+    private static Amounts group(double[] values, double[] table) {
+        return new Amounts(
+                Population.moments(values),
+                FRACTION,
+                Population.histogram(table).upperTail());
+    }
+
+    @Test
+    void boundsEncloseTheEstimateWhateverTheGroupAndTheTable() {
+        var random = new SplittableRandom(1);
+        for (int trial = 0; trial < 5_000; trial++) {
+            double[] values = draw(1 + random.nextInt(40), random);
+            Moments moments = Population.moments(values);
+            Histogram table = Population.histogram(draw(random.nextInt(1_000), random));
+            var lower = new Amounts(moments, FRACTION, table.lowerTail());
+            var upper = new Amounts(moments, FRACTION, table.upperTail());
+            assertThat(moments.sum() / FRACTION).as(Arrays.toString(values)).isBetween(lower.sumLow(), upper.sumHigh());
+            assertThat(moments.mean()).as(Arrays.toString(values)).isBetween(lower.averageLow(), upper.averageHigh());
+        }
+    }
+
+    @Test
+    void frequentOutliersWidenABoundAndOneGiantThatTheGroupHardlyHasDoesNot() {
+        double[] values = digitsAnd(18, 0, 0);
+        double clean = group(values, digitsAnd(100_000, 1, 10)).sumHigh();
+        assertThat(group(values, digitsAnd(100_000, 1, 1e9)).sumHigh()).isEqualTo(clean);
+        assertThat(group(values, digitsAnd(100_000, 200, 1e5)).sumHigh()).isGreaterThan(10 * clean);
+    }
+
+    @Test
+    void aGroupThatPlainlyDiffersFromItsTableBorrowsNothing() {
+        double[] values = digitsAnd(900, 0, 0);
+        assertThat(group(values, digitsAnd(1_000, 1_000, 1e5)).sumHigh())
+                .isEqualTo(group(values, new double[0]).sumHigh());
+    }
+
+    @Test
+    void aCrowdedEndOfTheColumnClosesAnOpenSideAndALoneMaximumDoesNot() {
+        double[] values = {1, 1, 1, 2, 3};
+        assertThat(group(values, digitsAnd(1_000, 0, 0)).averageHigh()).isLessThan(10);
+        assertThat(group(values, digitsAnd(1_000, 1, 12)).averageHigh()).isInfinite();
+    }
+
+    @Test
+    void theHistogramsOfShardsMergeIntoTheWholeTables() {
+        double[] one = digitsAnd(500, 3, -70);
+        double[] other = digitsAnd(300, 2, 0);
+        var merged = new Histogram(Stream.of(one, other)
+                .flatMap(shard -> Population.histogram(shard).bins().stream())
+                .toList());
+        assertThat(merged)
+                .isEqualTo(Population.histogram(DoubleStream.concat(Arrays.stream(one), Arrays.stream(other))
+                        .sorted()
+                        .toArray()));
+        assertThat(merged.lowerTail().beyond(0, 805, 1).total()).isCloseTo(3 * 70, withinPercentage(2));
+    }
+}
