@@ -68,7 +68,7 @@ public final class TablePlacer {
         int teams = Math.min(tabletCount, servers / teamServers);
         if (teams < 2) {
             placer.placeUpTo(tabletCount, placer.everyone);
-            return placer.placed;
+            return placer.withEvenLeaders();
         }
         // A small table needs only some of the servers.
         int used = (int) Math.min(servers, (long) tabletCount * teamServers);
@@ -78,7 +78,7 @@ public final class TablePlacer {
                     (int) Math.round((double) tabletCount * dealt / used),
                     placer.dealTeam(dealt - (servers - placer.undealt.size())));
         }
-        return placer.placed;
+        return placer.withEvenLeaders();
     }
 
     private List<Holder> dealTeam(int size) {
@@ -138,10 +138,37 @@ public final class TablePlacer {
     private List<Long> withLeaderFirst(List<Holder> chosen) {
         List<Long> ids = new ArrayList<>(chosen.stream().map(Holder::id).toList());
         if (!ids.isEmpty()) {
-            long leader = Collections.min(ids, Comparator.comparingInt(id -> firstPlaces.getOrDefault(id, 0)));
-            Collections.swap(ids, 0, ids.indexOf(leader));
-            firstPlaces.merge(leader, 1, Integer::sum);
+            putFirst(ids, leastOftenFirst(ids));
         }
         return ids;
+    }
+
+    /** The last tablets may lack the server whose turn it is to lead, which would cost a handover later. */
+    private List<List<Long>> withEvenLeaders() {
+        for (boolean changed = true; changed; ) {
+            changed = false;
+            for (List<Long> ids : placed) {
+                if (!ids.isEmpty() && timesFirst(ids.getFirst()) > timesFirst(leastOftenFirst(ids)) + 1) {
+                    long successor = leastOftenFirst(ids);
+                    firstPlaces.merge(ids.getFirst(), -1, Integer::sum);
+                    putFirst(ids, successor);
+                    changed = true;
+                }
+            }
+        }
+        return placed;
+    }
+
+    private void putFirst(List<Long> ids, long leader) {
+        Collections.swap(ids, 0, ids.indexOf(leader));
+        firstPlaces.merge(leader, 1, Integer::sum);
+    }
+
+    private long leastOftenFirst(List<Long> ids) {
+        return Collections.min(ids, Comparator.comparingInt(this::timesFirst));
+    }
+
+    private int timesFirst(long serverId) {
+        return firstPlaces.getOrDefault(serverId, 0);
     }
 }
