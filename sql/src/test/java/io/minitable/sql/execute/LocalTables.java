@@ -13,6 +13,7 @@ import io.minitable.engine.EngineSession;
 import io.minitable.engine.query.GroupCuts;
 import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.RowBatch;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -190,7 +191,8 @@ final class LocalTables implements AutoCloseable {
         String columns = IntStream.range(0, read.table().schema().columns().size())
                 .mapToObj(i -> "c" + i + ", ")
                 .collect(joining());
-        String groups = PartialSql.select(read.query(), "part AS t(" + columns + "_commit_ts)");
+        String groups =
+                leastNeeded(read.query(), PartialSql.select(read.query(), "part AS t(" + columns + "_commit_ts)"));
         Queue<Feed.Chunk> chunks = new ArrayDeque<>();
         for (int part = 0; part < parts; part++) {
             try (EngineSession session = engine.session()) {
@@ -205,6 +207,17 @@ final class LocalTables implements AutoCloseable {
             }
         }
         return chunks::poll;
+    }
+
+    /** Takes the plan at its word, where a shard may keep more groups than it was told are needed. */
+    private static String leastNeeded(PartialQuery query, String groups) {
+        return query.hasFinishNeeds()
+                ? "FROM (%s) QUALIFY p%2$d IS NULL OR rank() OVER (ORDER BY p%2$d DESC NULLS LAST) <= %3$d"
+                        .formatted(
+                                groups,
+                                query.getFinishNeeds().getColumn(),
+                                query.getFinishNeeds().getCount())
+                : groups;
     }
 
     private List<@Nullable Object[]> rows(Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {

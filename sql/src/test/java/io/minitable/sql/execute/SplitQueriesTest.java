@@ -38,6 +38,11 @@ class SplitQueriesTest extends OnCrawlTables {
                 SELECT nullif(bytes, 0), sum(bytes) FILTER (WHERE bytes <> 1000) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 4
                 SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE bytes > 900) FROM docs #
                 SELECT bytes % 700, count(*) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
+                SELECT bytes % 700, count(*) FROM docs # GROUP BY 1 HAVING count(*) < 4 ORDER BY 2 DESC, 1 LIMIT 10
+                SELECT bytes % 700, sum(bytes) FILTER (WHERE ok) FROM docs # GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 6 OFFSET 4
+                SELECT bytes % 700, count(*), sum(count(*)) OVER () FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
+                SELECT bytes % 700, min(score) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
+                SELECT lang, ok, bytes % 300, count(*) FROM docs # GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1, 2, 3 LIMIT 2
                 SELECT bytes % 500, sum(score - 32) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
                 SELECT date_trunc('hour', fetched), count(*) FROM docs # WHERE fetched > now() - interval '1 day' AND fetched <= now() GROUP BY 1 ORDER BY 1
                 SELECT count(*) FROM docs # WHERE fetched > '2026-01-03' AND fetched < '2026-01-02'
