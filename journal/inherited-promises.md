@@ -65,6 +65,11 @@ acknowledged to that leader.
 
 That draft diverged in none, because it delivered one in eight of the many held copies of the last write.
 
+With the last fix, 5,000 seeds of each of the three runs passed, and 7,000 of the whole system. `PromisesTest` passed two rounds of seed
+501. Seed 502 first failed because a restarted node found its port taken. A killed JVM of 1.2 GB keeps its ports for 240 to 370 ms after
+its command line is gone, by which a local cluster judged it stopped. That is the likely cause. A launch now waits for the ports, and the
+seed then passed.
+
 ## A late heartbeat
 
 The controllers registered whoever sent a heartbeat, so a late one put a dead identity back in place of the emptied node at its address.

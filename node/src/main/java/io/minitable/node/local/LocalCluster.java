@@ -139,7 +139,7 @@ public final class LocalCluster {
         return nodes().stream().allMatch(node -> node.process().isEmpty());
     }
 
-    private static void await(Duration timeout, BooleanSupplier condition) {
+    static void await(Duration timeout, BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);

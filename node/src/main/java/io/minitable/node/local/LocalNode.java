@@ -12,6 +12,8 @@ import io.minitable.rpc.net.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +36,7 @@ public final class LocalNode {
 
     static final String LOGS_DIR = "logs";
 
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
     private static final LoadingCache<Optional<Path>, HttpClient> HTTP_CLIENTS =
             CacheBuilder.newBuilder().maximumSize(4).build(CacheLoader.from(LocalNode::newHttpClient));
@@ -111,6 +114,10 @@ public final class LocalNode {
         if (process().isPresent()) {
             return Optional.empty();
         }
+        if (Files.exists(runDir().resolve("pid"))) {
+            // A killed process loses its arguments first, and its ports only once its memory has been freed.
+            LocalCluster.await(EXIT_TIMEOUT, () -> slot.ports().stream().allMatch(LocalNode::isFree));
+        }
         // It is the JVM's temporary folder too, where a killed process leaves the native libraries that it unpacked.
         if (Files.exists(runDir())) {
             MoreFiles.deleteRecursively(runDir(), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -130,6 +137,14 @@ public final class LocalNode {
                 Files.writeString(runDir().resolve("pid.draft"), Long.toString(process.pid())),
                 runDir().resolve("pid"));
         return Optional.of(process);
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
     }
 
     private static String absoluteClassPath() {
