@@ -33,6 +33,7 @@ specification that it was built to. None of them is in this repository.
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)
 - [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
+- [The tail of a write: hot keys, backfills and restarts](write-tail.md)
 
 **The sample store**
 

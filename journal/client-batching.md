@@ -53,6 +53,8 @@ the noise. We expected the window to win back more than the turn costs. The like
 has only one append in flight, so a write that no longer waits in the client waits in the leader. It was kept for networks on
 which a packet is dear, and the two were not compared on one.
 
+Later, [writes to a key stopped waiting for each other, and the turns became shorter](write-tail.md#write-p99).
+
 ## A retry that is too old
 
 Tablets forget idle clients, so a request has to say when it was first sent. The first draft had the client count on from
