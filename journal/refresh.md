@@ -76,16 +76,77 @@ and audits give way; the other version is commit 8f4522b. One run after that, wi
 Also tried, with no gain beyond the noise: sixteen optimizer passes off, no statistics propagation, no join ordering, and a larger thread cache in
 `malloc`. Grouping by the sign instead of multiplying by it saved about 0.5 ms of 3.3, and was not built.
 
+## Smaller statements
+
+The burst still took 16 s. We cut the copy of the slice in half, to one sample server on two cores and 150 analysts, and it took 15 s there too.
+A profile with native frames gave parsing and planning a third of the server's CPU, and the refreshes' scans of rows 6%.
+
+| one refresh of 2,000 changes, one thread, the best of four means | ms |
+| --- | --- |
+| as it was: two subqueries, and the sign multiplied in | 2.3 |
+| the same, prepared | 1.6 |
+| flat, with plain aggregates, grouped by the sign | 1.4 |
+| the same as a macro; prepared | 1.3; 0.8 |
+| flat, listing the rows for Java to add | 0.7 |
+
+DuckDB binds and plans a prepared statement again whenever it reads a table, so preparing saves only the parser, and it needs a connection for each shape.
+Listing gives as much without one. A shape lists its changes when its own history predicts at most 500, and groups them after all if it finds 2,000.
+
+| found | done |
+| --- | --- |
+| Both rounds of a top list and the first of a quantile carried finishing SQL, which kept their cells in tables. | They name what they want in a `cut`, which Java can apply. A top list's second round takes no statement. |
+| Each refresh copied all of a shape's heap cells. | They change in place, and a window's move touches only the times that it passes. The limit went from 1 MB to 8. |
+| The cores were a tenth idle even with one server. | Two more slots than cores, since a slot is handed on through the loop. The server then used 2.0 cores. |
+| Both shards of a popular panel could choose the same server. | They take the servers in turn. This is reasoned, not measured: the copy has one server. |
+
+Old and new alternated on one table, each after a restart and two bursts of warm-up, with 48 s between bursts. The machine's load average was 48 to 94,
+and the last pair shows how much its speed varied. The runs shared a seed, and passed `check` together, with 46,058 answers.
+
+| | new | old | new | old | new | old |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| dashboard time p99, s | 7.5 | 14.7 | 7.9 | 11.7 | 7.2 | 8.4 |
+| the sample server's CPU in 25 s, s | 21 | 27 | 19 | 25 | 19 | 19 |
+| answer age p99 of the worst sample, ms | 416 | 913 | 494 | 836 | 395 | 457 |
+| ten panels written afterwards, on three samples: its CPU for a round, compiling included, ms | 749 | 1,003 | 652 | 1,109 | 631 | 771 |
+
+Those ten panels also gave the same rows as scans at the same watermark.
+
+Not built: sharing one statement among analysts with the same panel. Three quarters of the workload's repeated panels may be duplicates (an estimate), but they arrive over
+seconds, and a later one may not be given an earlier watermark. `gateway.sample_queries_at_once` stayed at 8: the shards' cores are full with it, and more would only age on them.
+
+## Many groups
+
+| top 20 of 250,000 hosts, CPU ms, one run each | new | repeated |
+| --- | ---: | ---: |
+| a table, joined whole with its later cells | 165 | 47 |
+| on the heap (commit 5cbcb9f) | 479 | 49 |
+| a table, with a bar that groups must reach, found at each refresh (commit 1b06523) | 210 | 35 |
+| the same, with the bar remembered and lowered by each refresh's largest move | 222 | 29 |
+
+**A wrong guess** was that the heap would win at any size. A row costs about a microsecond to bring into Java, and walking a large hash map
+is as slow as DuckDB's join. So the heap stops near 40,000 groups. To learn the number without scanning twice, a large scan leaves its cells in a temporary
+table. That costs a new panel about 5 ms, and one with very many groups a second grouping, which is the rise in the first column.
+
+`bench-panels` used to send hand-written partial queries. Its median was one round over all the values, which no gateway sends for that many rows.
+It now plans SQL as a gateway does, so most of the median's gain, from 59 ms to about 20, is a correction of the benchmark.
+
+## Sums of doubles
+
+On 500,000 rows a plain sum took 5 ms and the three limbs 20. Rounding gave limbs of either sign, and truncating instead took that to 15, and a projection of
+its own for the range check to 13. Narrower limbs, and computing the last only for small values, gained nothing. Leaving a limb out would save about a seventh, and
+would need a second scan for the data that it does not fit. Keeping nothing until a panel is seen twice would meet the target for new panels, but only by scanning every
+repeated one twice, so it was not built.
+
 ## What is still slow
 
-- A panel with very many groups is added up again on each refresh.
-- A panel that is finished on the shard, as medians and top lists are, keeps its cells in DuckDB and costs two to three times as much.
-- In a burst the sample servers use only four fifths of their cores. The cause was not found.
-- After a restart every panel is new. For the first minute the sample servers do the work of re-scanning.
+- A median on one shard is three statements, and its last has window functions. Those were an eighth of the burst, with the other finishing SQL.
+- Distinct counts with very many values are added up again on each refresh, as are top lists with a window, or whose sums meet a NULL.
+- After a restart every panel is new. A burst of only new panels took 24 to 27 s before and after these changes, most of it in scans.
+  In the first run above the server was also catching up after a stop, and it took 41 s, with refusals.
 
 ## How we know that it is exact
 
 `ShardHistoryTest` compares each answer with a plain query over a model that keeps every version, through snapshots, folds,
 restarts, rebuilt bands, narrowed key ranges, earlier watermarks and windows that jump. It found no fault in 200 histories.
 It does catch totals used from below a floor, changes kept through a snapshot, a removed extreme that is trusted, and an
-error from a deleted row, each planted on purpose. The benchmark also compares every answer with ClickHouse's.
+error from a deleted row, each planted on purpose. `RefreshTest` caught planted faults in the ties of a top list, in its bar, and in a window's edges. The benchmark also compares every answer with ClickHouse's.

@@ -67,6 +67,17 @@ On 2 million rows with 3% churn a minute, a fold with its checkpoint took 0.15 t
 take cores, and it now gets half of them at most. Deleted rows stay in the file until their row groups can be merged: the
 same run went from 69 bytes a row to a steady 98.
 
+## Bytes under churn
+
+A new sample of crawl rows takes 146 bytes a row, against a target of 150. After 2.7 million mutations of 4 million rows, at 3% a minute, the files took 196: 15% more
+rows were stored than were live, and 13% of the blocks were free for reuse. DuckDB rewrites row groups only when four fit in three, so about a quarter must be dead.
+
+| option | verdict |
+| --- | --- |
+| Rewrite sooner | To stay under 150, a row group would be written again for every 3% of it that changes (calculated). Not built. |
+| Zstandard for the columns | 161 bytes a row instead of 146, and a text search took 60% longer. |
+| Drop the stored hash | It saves 8 bytes, and every rate between two bands would have to hash each key again. Not built. |
+
 ## A second table for the small bands
 
 One table for all bands made the small samples pay for the largest. A minute's changes of the smallest band took 2.7 ms to total in the shared
