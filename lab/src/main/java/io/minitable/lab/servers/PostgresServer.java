@@ -72,7 +72,13 @@ public record PostgresServer(Path programs, Path dir, int port) {
     }
 
     public void startAgain() throws IOException {
-        run("pg_ctl", "start", "-w", "-D", dir.toString(), "-l", dir + ".log");
+        Path log = Path.of(dir + ".log");
+        try {
+            run("pg_ctl", "start", "-w", "-D", dir.toString(), "-l", log.toString());
+        } catch (IOException failed) {
+            // Only the log has the cause, and it goes with the run's folder.
+            throw Files.exists(log) ? new IOException(failed.getMessage() + Files.readString(log), failed) : failed;
+        }
     }
 
     public void stop() throws IOException {
