@@ -1,16 +1,15 @@
 # The independent check
 
-The check was made in full twice, each time by a model that had written none of the product. It read the design, the interface, the README and
-`docs/`, listed what they promise, and tested that on real local clusters. The second check also reviewed what had changed since
-`55dacbb`. A third, short check ran the record on `6d88041`, which passed, and reviewed four commits.
-Fixes marked **by the checker** have tests, but only `cbee992` and `273bf7b` have been reviewed by another model.
+The check was made four times, each time by a model that had written none of the product. It read the design, the interface, the README and
+`docs/`, listed what they promise, and tested that on real local clusters. The third check was short: it ran the record and reviewed four commits.
 
-**On `b045ae6`, no promise was seen to break**, in 152 faults, 595,530 row writes and 31,100 sample reads. Before that the second check
-found two ways to lose a write, a stale answer that passed for fresh, and a node that never became healthy. All four have fixes.
+**The fourth check, on `ae2a7b0`, saw no promise break.** The record passed four fresh seeds, with 82 faults, 426,772 row writes and 18,243
+sample reads. New probes ran through 20 more faults and a rolling restart. No run failed, and none was repeated to make it pass.
+[Some promises were not checked](#what-was-not-checked), among them the clock's leap, which a probe failed to provoke.
 
-**The third check found that one of those fixes is incomplete.** On `6d88041`, a directed simulation
-[still lost a write](#what-the-third-check-found) to an old disk, a second restart and an emptied disk during one move. `41e3ce1` has
-that checker's fix. The record then passed on it, in the test suite and for two rounds each of seeds 401 and 402.
+The earlier checks did find breaks, which are kept below. The second found two ways to lose a write, a stale answer that passed for fresh, and
+a node that never became healthy. The third found that one of those fixes was incomplete, and a later review found another lost write. All have fixes.
+Those marked **by the checker** have tests, but only `cbee992` and `273bf7b` have been reviewed by another model.
 
 ## The problem
 
@@ -62,42 +61,74 @@ that folds and shard switches happen meanwhile. The seed fixes choices, not timi
 | A read does not wait for its connection's earlier watermark. | Caught in one round. |
 | The client sends a key that is still in flight. | **Missed** while the repeated writes were all given at once. Now they are given while a burst waits, and one round caught it. |
 
+### The probes of the fourth check
+
+Probes are not committed, and no bugs were planted to test them. Those under faults ran together, on four tablet servers and two sample
+servers, with a retention of 30 s and `gateway.two_round_rows=2000`. Writers churned two sampled tables of 30,000 and 40,000 rows, and made 13 splits.
+The 20 faults were 7 kills, 4 emptied disks, 4 pauses of one or two tablet servers, 4 outages of a role and a kill of everything. The counts
+include a rolling restart.
+
+| probe | what it does |
+| --- | --- |
+| panels | Pins a watermark, asks 17 panels at 10% or 100%, and copies the 100% sample into PostgreSQL, through libxxhash for 10%. Every digit must agree, and floats to nine. The panels have totals, top and bottom lists, quantiles, moving windows, extremes, a distinct count, quotients and JSON. |
+| scans | Asks the same panels of 500,000 source rows while an unread column is updated, and compares with PostgreSQL. |
+| batches | Sends up to 30 inserts of new keys, for one tablet or several. A quarter to a third of the lists have a duplicate or a NULL planted, and a third of psycopg's have a timeout of 300 ms. After the faults, the stored rows and timestamps are compared with each answer. |
+
 ## The promises
 
-"Record" is `PromisesTest`. A "probe" is a statement whose answer is compared with the documents or with the source; probes are not
-committed. All but those marked as the first check's ran on `b045ae6`.
+This is the list as of `ae2a7b0`, and how each was checked on that commit. "Record" is `PromisesTest`. A plain "probe" is a statement whose answer is
+compared with the documents, the source or PostgreSQL, with no fault unless one is named.
+
+### Writes
 
 | promise | how it was checked |
 | --- | --- |
-| An acknowledged write survives, and each row is linearizable | Record: every write and read of a key must follow from the row before, in timestamp order and in real time. Probe: a `COPY` of a million rows and a `DELETE`, then at once a kill of everything and two folders deleted. |
+| An acknowledged write survives, and each row is linearizable | Record: every write and read of a key must follow from the row before, in timestamp order and in real time. Batches. |
 | No increment is lost or doubled; conditions hold | Record, with the counter that `RETURNING` gave. |
-| Any error but `40003` wrote nothing | Record: a refused write's tag never shows. Probes: duplicates, bad values, the last line of a long `COPY`, query strings, `BEGIN`. |
-| Timestamps rise for a key and for a connection | Record. |
-| The Java client applies a write at most once, and a key's writes in the order given; `erase` always applies | Record. |
-| A sample is exact at its watermark, and never partial | Record: each key of each listing. Audits during faults. `workload` and `check`. |
-| A refreshed panel equals a scan | Record. Probe: 23 panels over 30 steps of churn against the source, with extreme integers and numerics, dates BC, NULLs and moving windows; then 300 of them again by `read_at`, in random order. |
-| Estimates are scaled once | Record: a repeated panel equals the scaled listing at its watermark. Probes: joins, unions, windows, subqueries. |
-| What would mislead is refused | Probes: 18 queries. |
-| Samples nest; `read_at` and `REPEATABLE READ` pin | Record. First check: `read_at` after 113 s at the default retention. |
-| A table's watermarks never go back, across gateways and `TRUNCATE` | Record. |
-| One connection's watermarks never go back across tables | Record. Probe with a stuck table: `72000`, or under `mark` a warning after 1.0 s. |
-| `min_watermark` shows one's own write | Record. |
-| One notice a read; stale reads are refused or marked | Record, at limits of 0.5, 2 and 10 s. Probe: `minitable_stale()` in a slow query. |
-| Ages are never understated, whatever a node's date | Record, against the test's monotonic clock. First check: libfaketime moved each node's date by an hour either way. |
-| Writes go on without sample servers or controllers | Record for the first; probes for both. |
-| An unreachable sample gives `57P03` within the limit | Probe: 2.7 to 2.9 s at a limit of 3 s. So does an unknown table without controllers. |
+| Any error but `40003` wrote nothing | Record: a refused write's tag never shows. Batches: 570 such errors left no row. Probes: duplicates, bad values, the last line of a long `COPY`, query strings, `BEGIN`. |
+| Timestamps rise for a key and for a connection | Record, and batches. |
+| The Java client applies a write at most once, and a key's writes in the order given, though several are in flight; `erase` always applies | Record. Probe under faults: 240,603 puts, in runs of 40 to one key, had rising timestamps, and the last of each run was the one stored. |
+| `writeInOrder` has rising timestamps, and `writeUntilMiss` stops at a miss | Batches: 4,909 and 4,927 lists. Each reported timestamp was the stored one. |
+| Statements that share a commit have rising timestamps, and none is applied behind one that failed | Batches: 12,479 psycopg pipelines and query strings, and 7,365 JDBC batches. The 14,920 that succeeded were whole. The 4,348 with `40003`, most of them planted, and the 6 that lost their connection left a prefix that ended before any planted error. |
+| Writes go on without sample servers or controllers | Record for the first. Probe: 800,000 updates with neither. |
 | `TRUNCATE` removes all earlier rows and no later one | Record, on the source and the sample. |
-| `ADD COLUMN` disturbs no sample | Record. First check: a paused gateway loses no value. |
-| Old and empty folders rejoin; no node halts | Record: after each fault the cluster must become whole and fresh unaided. |
-| One lost disk blocks nothing, during a move or after a kill of everything | Record: 12 faults of each kind. |
+
+### Reads
+
+| promise | how it was checked |
+| --- | --- |
+| A sample is exact at its watermark, and never partial | Record: each key of each listing, and audits during faults. Probe: audits after the faults. |
+| A refreshed panel equals a scan | Record. Panels: 3,876 were equal, and 890 more by `read_at` at earlier watermarks. How many of them were refreshed was not counted. |
+| An exact scan gives PostgreSQL's answer, though threads share it | Scans: 266 were equal. |
+| Quotients have PostgreSQL's digits, and JSON its text | Panels and scans. Probes: 10 more queries beside PostgreSQL. |
+| Estimates are scaled once | Record: a repeated panel equals the scaled listing at its watermark. Probes: a join, a subquery, a window. |
+| Bounds with a survey are the same on every gateway at one watermark, and a notice and `EXPLAIN` name it | Under the panels' faults, 165 pairs agreed and held their estimates. Probes for the notice and the plan. |
+| What would mislead is refused | Probes: 19 queries. |
+| Samples nest; `read_at` and `REPEATABLE READ` pin | Record, and panels. |
+| A table's watermarks never go back, across gateways and `TRUNCATE`; nor do one connection's across tables | Record. |
+| `min_watermark` shows one's own write | Record. |
+| One notice a read; stale reads are refused or marked | Record, at limits of 0.5, 2 and 10 s. Probe with a stuck table: `72000`, or a warning. |
+| Ages are never understated | Record, against the test's monotonic clock. |
+| An unreachable sample gives `57P03` within the limit | Probe: 2.0 s without sample servers and 2.7 s without controllers, at a limit of 3 s. So does an unknown table without controllers. |
+| `ADD COLUMN` disturbs no sample | Record. |
+| The hash | Probe against libxxhash: the three vectors, 11 key types and two compound keys, at three rates. |
+| Names, settings and SQLSTATEs of the interface; some limits and refusals of `docs/sql.md` | Probes. With the others that ran beside them, 166 comparisons, made twice. |
+
+### Operations
+
+| promise | how it was checked |
+| --- | --- |
+| Old and empty folders rejoin; no node halts | Record: after each fault the cluster must become whole and fresh unaided. That exercises the rule for rejoining and the controllers' check of heartbeats, but stages none of their rare cases. |
+| One lost disk blocks nothing, during a move or after a kill of everything | Record: 5 faults of each kind. |
 | An old copy beside an emptied disk blocks, and does not lose in silence | Probe: the tablet was `unavailable` and answered nothing. |
-| `force_tablet` is refused with a leader, says what may be lost, and rebuilds samples | Probe, on that tablet. |
-| A copied folder cannot start as another node | Probe. |
-| No write fails in a rolling restart | Probe: four tablet servers and two controllers, under a counter. |
-| The hash | Probe against the C library libxxhash: 11 key types and two compound keys, at three rates. |
-| Names, settings and SQLSTATEs of the interface | Probes. |
-| The search for a pattern's words changes no match | Probe: the 260 or so of 400 random patterns that were not refused, on a column and on an expression. |
-| `demo` and `cluster` | Run as written, on other ports. |
+| `force_tablet` is refused with a leader, says what may be lost, and rebuilds samples | Probes. On that tablet, the lost write was after the time in the notice, and the new sample equalled the source. |
+| Timestamps rise and samples recover after the controllers were down | Record. Probe: after those 800,000 updates, which counted on by 0.8 s. |
+| No write fails in a rolling restart | Probe: three controllers and four tablet servers, under a counter and the Java writers. |
+| `cluster start` starts what is down and adds servers. If a node stops, it says why, forgets the new settings and leaves the rest. | After each kill of the probes; and probes with another sample server and an unknown setting. |
+| `cluster status` has the fixed fields, and says which nodes are up; `/health` and `/metrics` answer | Probe, and after each kill of the probes. |
+| A folder cannot start as another node; a period of zero is refused | Probes. |
+| A session can be cancelled, ended or timed out, but not by another user who is no admin | Probes. |
+| With certificates, SQL needs TLS and a password, and the console a login. Each kind of user has only its rights, also in an open session. Logs hold no password. | Probes. With the others on that cluster, 27 comparisons. |
 
 ## The runs
 
@@ -110,11 +141,17 @@ committed. All but those marked as the first check's ran on `b045ae6`.
 | `4cecbba` | 106 | 6 | 66,498 | 2,116 | 7,564 | **A node never became healthy.** The history was not judged. |
 | `273bf7b` | 106, 201, 203 | 114 | 486,507 | 12,903 | 22,559 | Passed. |
 | `273bf7b` | 202 | 0 | | | | The test copied a folder before `SIGSTOP` had taken hold, and a file went. It now copies again. |
-| **`b045ae6`** | 202, 204, 205, 206 | 152 | 595,530 | 15,939 | 31,100 | **Passed.** |
-| **`6d88041`** | 301, 302 | 36 | 129,401 | 3,289 | 4,945 | **Passed**, in two rounds each. No probes were run. |
+| `b045ae6` | 202, 204, 205, 206 | 152 | 595,530 | 15,939 | 31,100 | **Passed.** |
+| `6d88041` | 301, 302 | 36 | 129,401 | 3,289 | 4,945 | **Passed**, in two rounds each. No probes were run. |
+| `41e3ce1` | 401, 402 | | | | | Passed, in two rounds each. |
+| **`ae2a7b0`** | 501, 502, 503, 504 | 82 | 426,772 | 11,464 | 18,243 | **Passed**, in three, three, one and two rounds. |
 
 On `b045ae6`, all 1,450 comparisons of the probes agreed. `workload` ran at 4,000 mutations a second through a kill, a pause of both sample
 servers and two emptied disks. `check` passed its 780,047 writes and 3,765 watermarks, and the slowest write took 1.0 s.
+
+On `ae2a7b0`, three clusters shared ten cores, at a load average of up to 100, with their folders in memory. The test's only change was its range of ports.
+Seed 501 waited 150 s for a move to begin, of the 180 s that the test allows. The logs show a drain just before a kill and no move after it, so
+the operator's `undrain_node` had probably failed, leaving no server to move to. A run of several rounds could time out that way with no fault in the product.
 
 ## What a review of the last changes found
 
@@ -224,12 +261,22 @@ work. The run had no write stall in RocksDB, and the stall was not reproduced, s
 
 ## What was not checked
 
+These were checked on an earlier commit, and not on `ae2a7b0`:
+
+| check | what |
+| --- | --- |
+| first | Dates that are an hour off, by libfaketime. `read_at` after 113 s at the default retention. A paused gateway during `ADD COLUMN`. |
+| second | `demo`, `workload` and `check`. A `COPY` of a million rows just before a kill of everything. Panels of extreme values. Random patterns. `minitable_stale()` in a slow query. A connection that reads a stuck table after a fresh one. |
+
+No independent check has covered these. [guarantees.md](../docs/guarantees.md#how-it-is-tested) names the project's own tests.
+
 - Network partitions, other than paused processes, and power loss. `kill -9` keeps unsynced writes, so a missing fsync
   would pass here.
-- False dates, in the second check. The clock's leap needs half a million requests without controllers, and was only read.
-- Several machines, real containers, TLS and users, `import`, the console, BI tools, and forcing the controllers.
-- Agreement with PostgreSQL, intervals' coverage, overload (`53000`), full or corrupt disks, and `COPY` under faults.
-- Size and speed. The record has 1,000 keys, and the machine's load average was 30 to 270 on 32 cores.
+- The clock's leap, but for the review's probe above. The fourth check's tablet counted on by 0.8 s, but the date had passed that when the
+  controllers came back, so no leap was needed. A late heartbeat was not staged either.
+- Several machines, real containers, TLS under faults, the release archive, `import`, the console's pages, BI tools, and forcing the controllers.
+- Agreement with PostgreSQL beyond the probes, intervals' coverage, overload (`53000`), full or corrupt disks, and `COPY` under faults.
+- Size and speed, and so the figures in the README and `docs/`. The record has 1,000 keys.
 - A sample server that is short of memory. The record does not provoke that, so those paths were only read.
 - A write of unknown outcome that no read shows may explain any later step that it could have caused, even twice. So on
   such a key one lost row could pass for that write's delete.
