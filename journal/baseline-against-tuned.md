@@ -48,3 +48,22 @@ Every run held 20,002 to 20,004 writes a second.
 - Each run measured one minute: about 1,000 answers a sample and 300 dashboards, so those p99s rest on few points.
 - The baseline did far better here than in [its first run](baseline.md), which measured five minutes on a busy machine.
   Its figures there are not comparable with the tuned ones here.
+
+## Again, after the work on the tail
+
+The same command, with ae2a7b0 as the tuned version. All six runs passed `check`, and none missed an answer. Each cell has the three runs in order.
+
+| | baseline | tuned |
+| --- | --- | --- |
+| answer age p99, 0.1% | 4,194, 6,390, 2,343 | 106, 98, 112 |
+| answer age p99, 1% | 5,603, 7,701, 2,736 | 140, 112, 115 |
+| answer age p99, 10% | 5,669, 7,504, 2,720 | 141, 119, 132 |
+| dashboard time p99 | 6,095, 8,913, 2,933 | 111, 87, 100 |
+| write p50 | 5.8, 6.8, 6.4 | 3.8, 3.6, 3.6 |
+| write p99 | 20.6, 34.6, 22.1 | 10.1, 8.1, 9.0 |
+| writes a CPU-second, tablet servers | 2,917, 3,029, 3,000 | 5,031, 4,781, 4,735 |
+| writes a CPU-second, all servers, queries included | 1,728, 1,683, 1,755 | 3,553, 3,562, 3,456 |
+| CPU wait, seconds | 100, 8, 59 | 2, 7, 17 |
+
+Now the ranges of write latency are apart too. The tuned runs also waited far less for the host than the first three did, so this table
+and the one above do not measure the gain between the two tuned versions.

@@ -70,7 +70,10 @@ The first two runs of 30 minutes, of 119f38e and 1fb9496 with 65 and 54 faults, 
 which clients do not retry. The one source of that code for a well-formed write is the guard against a timestamp far ahead of the
 clock, and in that run the controllers had all restarted with their dates hours ahead, so the cluster's clock leapt. A tablet server
 that had not heard yet took an honest client's timestamp for a wild one. The guard now answers `57P03`, which is retried.
-`docs/guarantees.md` has the run that came after that.
+The third, of b045ae6 with 11 tablet servers, 70 faults and 10.8 million writes, refused 128 of 30,000 panels.
+
+The fourth is in `docs/guarantees.md`, and refused thirteen times as many. It had 3 sample servers instead of 5, and added old disks, a slow
+disk and a lossy network to the faults. The two runs drew different faults, so they do not say whether the code became less available.
 
 ## A mistake in the measurement
 
