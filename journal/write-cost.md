@@ -108,5 +108,9 @@ under a bulk load **rose** from 525 to 876 MB.
 
 ## A mistake in the measurement
 
-PostgreSQL's run at 20 million rows was given 11 minutes, needed more, and its output was lost in a pipe's buffer. The ratios are therefore from
-4 million rows on a busy machine. They are kind to us in a second way: on a quiet machine PostgreSQL had backfilled 3 million rows in 1.2 to 2.8 s.
+PostgreSQL's first run at 20 million rows was given 11 minutes, needed more, and its output was lost in a pipe's buffer. For a while the only ratios were from
+4 million rows on a busy machine: 1.85 in batches, 1.89 singly and 9.8 for a backfill.
+
+A busy machine flatters us, since PostgreSQL's many processes suffer more. At 20 million rows the same code had ratios of 2.27 and 3.18 on a shared machine, and
+2.06 and 2.60 on a quiet one. `docs/performance.md` has the quiet run. Its rounds are short beside a compaction, which is probably why ours range from 28,900 to
+48,800 a CPU-second, and why only their total should be read.

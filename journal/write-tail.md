@@ -84,3 +84,13 @@ One run of both at 4 million rows, with 2.5 million mutations a round, gave 38,0
 Its three copies and their logs would take over 65 GB at 20 million rows. `--postgres-tables /dev/shm` leaves only the logs on disk, and can only favour it.
 Checkpoints then need no spreading, and short ones let a standby drop its log sooner: at 4 million rows the peak went from 12.5 GB to 7.6 with
 `checkpoint_completion_target=0.2` and a `max_wal_size` that leaves as much log between two checkpoints.
+
+## On the whole slice
+
+The first run of all this on 40 million rows had a write p99 of 21 ms, against 12 before, and we suspected the smaller cache. It was cut short before its
+check. Three checked runs of the same servers on another machine then had 4.2, 7.7 and 6.8 ms, so the machine decides more than these changes do. Even
+those three, within half an hour, needed 2.8, 3.6 and 4.2 cores for the same writes. Only [the alternation with the baseline](baseline-against-tuned.md)
+compares versions.
+
+The wait after a restart did not recur. At saturation no write was held for the store, and the loops logged stalls of up to 460 ms while the servers
+used 11 of 28 cores. We did not find whether a loop or the load generator gave out first.
