@@ -78,7 +78,11 @@ understated one at a lead of only 90 ms.
 
 A node hears of a jump of the clock up to a second after its clients do, and takes that for a lead. So a write waits out a lead of up to
 100 ms, which covers a change of the controllers' leader. The refusal stays for 30 s after a leap, or each leap would cause the next. For
-the same reason the controllers do not leap for a server that gets none of their answers. Those three were reasoned, and only the first has a test.
+the same reason the controllers do not leap for a server that gets none of their answers.
+
+All three were reasoned first, and `CarriedLeadTest` now has each. Without the refusal, a server whose heartbeat was 500 ms out of step made
+the clock leap every second for the 70 s that we watched. At 600 ms the leaps went on for 20 s, and at seven other offsets they ended by themselves, so
+the test tries all nine. Without the last rule, a server that got no answers made it leap every 3 s.
 
 A review then moved a real cluster's clock by 50 minutes, for good, through the Java client's `commitAfter`, which took any number.
 Nothing used that method, so it is gone, and a client carries only timestamps that tablets gave it.

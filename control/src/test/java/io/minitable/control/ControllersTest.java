@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.simulation.VirtualNetwork;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,34 @@ class ControllersTest {
         cluster.runUntil(() -> cluster.controllers().stream().allMatch(node -> node.controller.isHealthy()));
         cluster.createTable("more", 1);
         assertThat(cluster.tablets()).hasSize(2);
+    }
+
+    @Test
+    void aLateHeartbeatFromBeforeForcedControllersWentBackInTimeDisplacesNoLivingNode() {
+        VirtualNetwork network = cluster.world.network();
+        cluster.createTable("docs", 1);
+        Node survivor = cluster.leader();
+        MemoryDisk oldCopy = survivor.disk.copy();
+        cluster.runSeconds(120);
+        network.hold(packet -> packet.message() instanceof HeartbeatRequest beat && beat.getAskedAtMicros() != 0);
+        Node ended = cluster.start("t4", NodeRole.TABLET);
+        cluster.runUntil(() -> network.heldCount() > 0);
+        ended.crash();
+        network.hold(_ -> false);
+
+        cluster.controllers().forEach(Node::crash);
+        cluster.settings.put("controller.force_recovery", survivor.name() + "@1");
+        survivor.disk = oldCopy;
+        survivor.dateError = Duration.ofHours(-1);
+        survivor.restart();
+        Node living = cluster.start("t4", NodeRole.TABLET);
+        cluster.runUntil(living.agent::isHealthy);
+        network.release();
+
+        for (int second = 0; second < 10; second++) {
+            cluster.runSeconds(1);
+            assertThat(cluster.listing("t4").getNode().getNode()).isEqualTo(living.process.self());
+        }
     }
 
     @Test

@@ -1,19 +1,26 @@
 package io.minitable.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.minitable.acceptance.TestCluster;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGStatement;
 
 /** Single-row statements that are sent together must behave as if each had waited for the one before. */
 class BatchesTest {
+    private static final String PADDING = "/*" + " ".repeat(100_000) + "*/";
+
     @AutoClose
     private Sql sql;
 
@@ -86,6 +93,41 @@ class BatchesTest {
                         "INSERT INTO b_errors VALUES (21)"));
 
         assertThat(sql.rows("SELECT id FROM b_errors ORDER BY id")).isEqualTo("1 3 5 10 11 12 13 20 152");
+    }
+
+    /** The first delete matches no row, and cannot be answered, as the gateway has no memory left to keep its text. */
+    @Test
+    void aFailureToAnswerOneStatementDoesNotHideThatTheNextWasWritten() throws SQLException {
+        create("b_unanswered");
+        sql.run("INSERT INTO b_unanswered VALUES (2, 0)");
+        String pipeline = "SELECT pg_sleep(0.2); DELETE FROM b_unanswered " + PADDING
+                + " WHERE id = 1; DELETE FROM b_unanswered WHERE id = 2";
+        try {
+            Sql.fails("53200", this::prepareLongStatements);
+
+            // The deletes are sent together only if both arrive during the sleep. Otherwise the second is skipped.
+            await().atMost(TestCluster.PATIENCE).until(() -> {
+                SQLException error = assertThrows(SQLException.class, () -> sql.run(pipeline));
+                boolean deleted = sql.rows("SELECT id FROM b_unanswered").isEmpty();
+                assertThat(error.getSQLState()).isEqualTo(deleted ? "40003" : "53200");
+                assertThat(error.getMessage()).contains("no memory left for prepared statements");
+                return deleted;
+            });
+        } finally {
+            sql.run("DEALLOCATE ALL");
+        }
+    }
+
+    /** More than a gateway has room for. They stay open, or the driver would free them. */
+    private List<PreparedStatement> prepareLongStatements() throws SQLException {
+        List<PreparedStatement> statements = new ArrayList<>();
+        while (statements.size() < 1_000) {
+            PreparedStatement statement = sql.connection().prepareStatement("SELECT " + PADDING + " 1");
+            statements.add(statement);
+            statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+            statement.execute();
+        }
+        return statements;
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
+import io.minitable.protocol.HeartbeatResponse;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
@@ -71,7 +72,7 @@ class CarriedLeadTest {
             controllers.get(i).restore(backups.get(i));
         }
         scene.runSeconds(10);
-        assertThat(scene.cluster.operator().agent().clock().lowerBoundMicros()).isGreaterThan(scene.put(0) - 1_000_000);
+        assertThat(clusterTime()).isGreaterThan(scene.put(0) - 1_000_000);
     }
 
     @Test
@@ -85,10 +86,53 @@ class CarriedLeadTest {
         assertThat(scene.reading().maxAgeMicros(before)).isPresent();
     }
 
+    /** Each leap makes every table stale, and clients carry its timestamps to the server that has not heard of it. */
+    @Test
+    void aServerThatGetsNoAnswersFromTheControllersDoesNotKeepTheClockLeaping() {
+        scene.churn();
+        scene.cluster
+                .nodes(NodeRole.CONTROLLER)
+                .forEach(controller -> scene.network.cutOneWay(controller.name(), ahead.name()));
+        scene.runSeconds(4);
+        carryLeadAndExpectTheLeapsToEnd();
+    }
+
+    /** Its heartbeats are put out of step. At some offsets it hears of each leap after its clients, and sees a new lead. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 200, 300, 400, 500, 600, 700, 800, 900})
+    void aServerThatHearsOfLeapsLateDoesNotKeepTheClockLeaping(long lateMillis) {
+        scene.network.hold(packet -> packet.to().equals(ahead.name()) && packet.message() instanceof HeartbeatResponse);
+        scene.runUntil(() -> scene.network.heldCount() > 0);
+        scene.world.runFor(Duration.ofMillis(lateMillis));
+        scene.network.release();
+        scene.churn();
+        carryLeadAndExpectTheLeapsToEnd();
+    }
+
+    /** It watches for longer than the 30 s in which timestamps above the clock are refused. */
+    private void carryLeadAndExpectTheLeapsToEnd() {
+        long before = clusterTime();
+        carryLead(10_000);
+        scene.runSeconds(5);
+        assertThat(scene.reading().maxAgeMicros(before))
+                .as("an age across the leap")
+                .isEmpty();
+
+        long after = clusterTime();
+        scene.runSeconds(35);
+        assertThat(scene.reading().maxAgeMicros(after))
+                .as("an age since the leap")
+                .isPresent();
+    }
+
+    private long clusterTime() {
+        return scene.cluster.operator().agent().clock().lowerBoundMicros();
+    }
+
     /** Stands for a client whose last write went to a tablet that took 30 million requests and is still cut off. */
     private void carryLead(long leadMillis) {
         TabletRoute route = scene.cluster.tablets().getFirst().getRoute();
-        long now = scene.cluster.operator().agent().clock().lowerBoundMicros();
+        long now = clusterTime();
         WriteRequest request = WriteRequest.newBuilder()
                 .setTableId(route.getTableId())
                 .setTabletId(route.getTabletId())
