@@ -3,7 +3,6 @@ package io.minitable.node;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.net.Address;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ record NodeOptions(
         return new InetSocketAddress(settings.text("node.listen", "127.0.0.1"), port);
     }
 
-    void requireFreePorts() throws IOException {
+    void requireFreePorts() {
         Map<Integer, String> optionsByPort = new LinkedHashMap<>();
         claim(optionsByPort, address.port(), "--port");
         claim(optionsByPort, httpPort, "--http-port");
@@ -40,7 +39,7 @@ record NodeOptions(
         }
     }
 
-    private void claim(Map<Integer, String> optionsByPort, int port, String option) throws IOException {
+    private void claim(Map<Integer, String> optionsByPort, int port, String option) {
         if (port < 1 || port > 0xFFFF) {
             throw SqlState.CONFIGURATION_ERROR.error(option + " must be from 1 to 65535");
         }

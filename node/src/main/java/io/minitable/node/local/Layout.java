@@ -4,7 +4,6 @@ import io.minitable.core.SqlState;
 import io.minitable.node.Ports;
 import io.minitable.node.RoleName;
 import io.minitable.rpc.net.ProcessEnvironment;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -37,8 +36,11 @@ public record Layout(int basePort, int tabletServers, int sampleServers, Map<Str
             return port + 1;
         }
 
-        List<Integer> ports() {
-            return sqlPort == null ? List.of(port, httpPort()) : List.of(sqlPort, port, httpPort());
+        List<InetSocketAddress> listensOn() {
+            List<Integer> ports = sqlPort == null ? List.of(port, httpPort()) : List.of(sqlPort, port, httpPort());
+            return ports.stream()
+                    .map(each -> new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), each))
+                    .toList();
         }
 
         public String address() {
@@ -89,11 +91,9 @@ public record Layout(int basePort, int tabletServers, int sampleServers, Map<Str
     }
 
     /** Fails if another program has one of the ports. */
-    public void requireFreePorts() throws IOException {
+    public void requireFreePorts() {
         for (Slot slot : slots()) {
-            for (int port : slot.ports()) {
-                Ports.requireFree(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), "--base-port");
-            }
+            slot.listensOn().forEach(address -> Ports.requireFree(address, "--base-port"));
         }
     }
 

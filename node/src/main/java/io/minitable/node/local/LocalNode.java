@@ -7,13 +7,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.node.HttpPort;
 import io.minitable.node.NodeCommand;
+import io.minitable.node.Ports;
 import io.minitable.node.RoleName;
 import io.minitable.rpc.net.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -116,7 +115,7 @@ public final class LocalNode {
         }
         if (Files.exists(runDir().resolve("pid"))) {
             // A killed process loses its arguments first, and its ports only once its memory has been freed.
-            LocalCluster.await(EXIT_TIMEOUT, () -> slot.ports().stream().allMatch(LocalNode::isFree));
+            LocalCluster.await(EXIT_TIMEOUT, () -> slot.listensOn().stream().allMatch(Ports::isFree));
         }
         // It is the JVM's temporary folder too, where a killed process leaves the native libraries that it unpacked.
         if (Files.exists(runDir())) {
@@ -137,14 +136,6 @@ public final class LocalNode {
                 Files.writeString(runDir().resolve("pid.draft"), Long.toString(process.pid())),
                 runDir().resolve("pid"));
         return Optional.of(process);
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException taken) {
-            return false;
-        }
     }
 
     private static String absoluteClassPath() {
