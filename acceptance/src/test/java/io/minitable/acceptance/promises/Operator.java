@@ -10,16 +10,62 @@ import java.util.List;
 import java.util.Random;
 
 /** Changes the ledger's layout, samples and columns, whatever else is going on. A command may be refused. */
-record Operator(TestCluster cluster, Evidence evidence, Random random) implements Crowd.Member {
+final class Operator implements Crowd.Member {
     /** Cancelling ends the wait and not the change, so the next command overlaps it. */
     private static final int WAIT_SECONDS = 3;
 
+    private final TestCluster cluster;
+    private final Evidence evidence;
+    private final Random random;
+    private volatile String beingDrained = "";
+
+    private interface Action {
+        void run(Connection connection, Statement statement) throws SQLException;
+    }
+
+    /**
+     * Repeats an undrain until it has taken effect, or no server would be left to move a tablet to. A fault can fail the
+     * undrain, or hold up a cancelled drain until after it. It has its own thread, so that the other commands go on.
+     */
+    final class Undrainer implements Crowd.Member {
+        private int steps;
+
+        @Override
+        public boolean step() {
+            return attempt(steps++ % 2, this::undrain);
+        }
+
+        private void undrain(Connection connection, Statement statement) throws SQLException {
+            for (List<String> row : TestCluster.query(
+                    connection, "SELECT name FROM minitable.nodes WHERE state IN ('draining', 'drained')")) {
+                String node = "'" + row.getFirst() + "'";
+                if (!node.equals(beingDrained)) {
+                    call(statement, "undrain_node", node);
+                    evidence.count("undrains repeated");
+                }
+            }
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    Operator(TestCluster cluster, Evidence evidence, Random random) {
+        this.cluster = cluster;
+        this.evidence = evidence;
+        this.random = random;
+    }
+
     @Override
     public boolean step() {
-        try (Connection connection = cluster.connect(random.nextInt(2), "minitable");
+        return attempt(random.nextInt(2), this::act);
+    }
+
+    private boolean attempt(int gateway, Action action) {
+        try (Connection connection = cluster.connect(gateway, "minitable");
                 Statement statement = connection.createStatement()) {
             statement.setQueryTimeout(WAIT_SECONDS);
-            act(connection, statement);
+            action.run(connection, statement);
             return true;
         } catch (SQLException error) {
             evidence.count("errors, " + error.getSQLState() + ", Operator");
@@ -66,9 +112,11 @@ record Operator(TestCluster cluster, Evidence evidence, Random random) implement
     }
 
     private void drain(Statement statement, String node) throws SQLException {
+        beingDrained = node;
         try {
             call(statement, "drain_node", node);
         } finally {
+            beingDrained = "";
             call(statement, "undrain_node", node);
         }
     }

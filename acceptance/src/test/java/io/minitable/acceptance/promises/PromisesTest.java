@@ -91,7 +91,9 @@ class PromisesTest {
             crowd.add(truncations.new User(cluster, evidence, fork()), Duration.ofMillis(100));
         }
         crowd.add(new JavaWriter(client.table("ledger"), evidence, fork()), Duration.ofMillis(10));
-        crowd.add(new Operator(cluster, evidence, fork()), Duration.ofMillis(700));
+        Operator operator = new Operator(cluster, evidence, fork());
+        crowd.add(operator, Duration.ofMillis(700));
+        crowd.add(operator.new Undrainer(), Duration.ofMillis(700));
         crowd.add(new TableHopper(cluster, evidence, new Random(SEED)), Duration.ofMillis(30));
         return crowd;
     }
