@@ -44,6 +44,9 @@ record CheckJoins(Estimator estimator) {
                 .withMeanings(isLateral && !left.key().isUniqueOn(List.of()) ? perGroup(right) : right.meanings());
         Scalar condition = estimator.reader(joined).readAnswer(join.condition()).scalar();
         joined = joined.with(new Join(join.kind(), left.relation(), right.relation(), condition));
+        if (join.kind() == JoinKind.INNER) {
+            joined = joined.given(conditions);
+        }
         return shape == Shape.PADDED_ROWS ? markSampledSide(joined, left.shape().isRows() ? left : right) : joined;
     }
 
@@ -131,7 +134,7 @@ record CheckJoins(Estimator estimator) {
         boolean isOnKey = left.shape() == Shape.ROWS
                 && right.shape() == Shape.ROWS
                 && left.key().isEquatedWith(right.key(), RowKey.equalities(leftColumns, rightColumns));
-        RowKey key = isOnKey ? left.key().projected(renaming) : RowKey.UNKNOWN;
+        RowKey key = isOnKey ? left.key().projected(renaming).unlabelled() : RowKey.UNKNOWN;
         return new Lineage(
                 new SetOperation(
                         operation.operator(), operation.all(), left.relation(), right.relation(), operation.columns()),

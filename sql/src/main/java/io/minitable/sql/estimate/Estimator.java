@@ -102,7 +102,9 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
             if (read.meaning().kind() == Meaning.Kind.PADDING) {
                 throw Refusal.AGGREGATE_OF_PADDING.error();
             }
-            if (read.meaning().kind() == Meaning.Kind.POSITIONAL) {
+            if (shape == Shape.PADDED_ROWS && Padding.isNothing(read)) {
+                shape = Shape.ROWS;
+            } else if (read.meaning().kind() == Meaning.Kind.POSITIONAL) {
                 shape = Shape.SELECTION;
             } else if (read.meaning().isPerGroup()
                     && shape == Shape.COMPLETE
@@ -110,7 +112,9 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
                 shape = Shape.GROUPS;
             }
         }
-        return rows.with(Conditions.filter(rows.relation(), rewritten)).with(shape);
+        return rows.with(Conditions.filter(rows.relation(), rewritten))
+                .with(shape)
+                .given(conditions);
     }
 
     private boolean looksUpSampledKey(Relation input, List<Scalar> conditions) {

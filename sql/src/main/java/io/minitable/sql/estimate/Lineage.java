@@ -3,6 +3,7 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,11 @@ record Lineage(
 
     Lineage with(RowKey replacement) {
         return new Lineage(relation, shape, replacement, meanings, readsSample, support);
+    }
+
+    /** With what conditions that all the rows pass say about their sampled key. */
+    Lineage given(List<Scalar> conditions) {
+        return shape == Shape.ROWS ? with(key.given(conditions)) : this;
     }
 
     Lineage withMeanings(Map<Variable, Meaning> added) {

@@ -28,7 +28,9 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
         EXACT,
         /** Exact, and NULL in the rows that an outer join added. */
         SAMPLED_SIDE,
-        /** Exact in the sampled rows, but not NULL in the rows that an outer join added. */
+        /** Exact, and NULL, zero or false in those rows. */
+        PADDED_WITH_ZERO,
+        /** Exact in the sampled rows, but with some other value in those that an outer join added. */
         PADDING,
         /** A scaled count or sum, which may be added up further. */
         TOTAL,

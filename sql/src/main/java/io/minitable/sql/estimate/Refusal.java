@@ -42,6 +42,12 @@ public enum Refusal {
     RECURSION("a sample cannot be read in a recursive query", "Read only small tables there"),
     KEY_OUTSIDE_SAMPLE(
             "that key is outside the sample, which cannot tell whether its row exists", "Look up a sampled key"),
+    INDIRECT_LOOKUP(
+            "the query picks one key in a way that does not show whether it is in the sample",
+            "Compare the table's key columns directly with constants of their types"),
+    SUBTOTALS_OF_KEYS(
+            "a sample cannot mix groups of one key, which are exact, with estimated subtotals",
+            "Leave the primary key out of ROLLUP, CUBE and GROUPING SETS"),
     WRITE(
             "a write cannot read a table, or pick its rows by anything but their keys, while minitable.sample is set",
             "Give the values and the whole keys"),

@@ -1,32 +1,28 @@
 package io.minitable.sql.estimate;
 
-import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The columns that hold a relation's key.
  *
- * @param parts for each column of the key, the expressions that equal it; none once it is projected away
  * @param isUnique whether no two rows have the same key
  * @param isSampled whether it is a primary key that the sample is known to hold
  */
-record RowKey(List<Set<Scalar>> parts, boolean isUnique, boolean isSampled) {
-    static final RowKey UNKNOWN = new RowKey(List.of(Set.of()), false, false);
+record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
+    static final RowKey UNKNOWN = new RowKey(List.of(KeyPart.UNKNOWN), false, false);
 
     static RowKey of(List<Variable> columns, boolean isSampled) {
-        return new RowKey(columns.stream().map(Set::<Scalar>of).toList(), true, isSampled);
+        return new RowKey(columns.stream().map(KeyPart::of).toList(), true, isSampled);
     }
 
     RowKey repeated() {
@@ -34,48 +30,50 @@ record RowKey(List<Set<Scalar>> parts, boolean isUnique, boolean isSampled) {
     }
 
     RowKey projected(List<Binding> bindings) {
-        return new RowKey(
-                parts.stream()
-                        .map(part -> bindings.stream()
-                                .filter(binding -> holds(part, binding.value()))
-                                .<Scalar>map(Binding::variable)
-                                .collect(Collectors.toSet()))
-                        .toList(),
-                isUnique,
-                isSampled);
+        return map(part -> part.projected(bindings));
+    }
+
+    /** The key of the rows that pass the conditions. */
+    RowKey given(List<Scalar> conditions) {
+        return map(part -> part.given(conditions));
+    }
+
+    /** The key once other rows have been added, of which only the key itself is known. */
+    RowKey unlabelled() {
+        return map(KeyPart::unlabelled);
     }
 
     /** The key after an inner join with a relation that has the same key. */
     RowKey merged(RowKey other) {
-        return new RowKey(
-                IntStream.range(0, parts.size())
-                        .mapToObj(i -> Stream.concat(parts.get(i).stream(), other.parts.get(i).stream())
-                                .collect(Collectors.toSet()))
-                        .toList(),
-                isUnique && other.isUnique,
-                isSampled);
+        return joined(other, KeyPart::merged);
     }
 
     /** The key after a full join with a relation that has the same key: whichever side's is there. */
     RowKey coalesced(RowKey other) {
+        return joined(other, KeyPart::coalesced);
+    }
+
+    private RowKey map(UnaryOperator<KeyPart> change) {
+        return new RowKey(parts.stream().map(change).toList(), isUnique, isSampled);
+    }
+
+    private RowKey joined(RowKey other, BinaryOperator<KeyPart> join) {
         return new RowKey(
                 IntStream.range(0, parts.size())
-                        .mapToObj(i -> parts.get(i).stream()
-                                .flatMap(own -> other.parts.get(i).stream()
-                                        .<Scalar>map(theirs -> new Call("coalesce", List.of(own, theirs), own.type())))
-                                .collect(Collectors.toSet()))
+                        .mapToObj(i -> join.apply(parts.get(i), other.parts.get(i)))
                         .toList(),
                 isUnique && other.isUnique,
                 isSampled);
     }
 
-    boolean isAmong(List<? extends Scalar> scalars) {
-        return parts.stream().allMatch(part -> scalars.stream().anyMatch(scalar -> holds(part, scalar)));
+    /** Whether rows that agree on all of these have one key. */
+    boolean followsFrom(List<? extends Scalar> scalars) {
+        return parts.stream().allMatch(part -> part.followsFrom(scalars));
     }
 
     /** Whether no two rows agree on all of these. With none, whether there is at most one row. */
     boolean isUniqueOn(List<? extends Scalar> scalars) {
-        return isUnique && isAmong(scalars);
+        return isUnique && followsFrom(scalars);
     }
 
     /** Whether the conditions make two sampled keys equal, column for column, so that they hash alike. */
@@ -84,15 +82,15 @@ record RowKey(List<Set<Scalar>> parts, boolean isUnique, boolean isSampled) {
                 && other.isSampled
                 && parts.size() == other.parts.size()
                 && IntStream.range(0, parts.size())
-                        .allMatch(i -> partners(parts.get(i), conditions).stream()
-                                .anyMatch(partner -> holds(other.parts.get(i), partner)));
+                        .allMatch(
+                                i -> parts.get(i).partners(conditions).stream().anyMatch(other.parts.get(i)::isHeldBy));
     }
 
     /** Whether the conditions leave at most one row for each row of the other side of a join. */
     boolean isFixedBy(List<Scalar> conditions, List<Variable> ownColumns) {
         return isUnique
                 && parts.stream()
-                        .allMatch(part -> partners(part, conditions).stream()
+                        .allMatch(part -> part.partners(conditions).stream()
                                 .anyMatch(partner -> Collections.disjoint(Trees.variables(partner), ownColumns)));
     }
 
@@ -101,23 +99,5 @@ record RowKey(List<Set<Scalar>> parts, boolean isUnique, boolean isSampled) {
         return IntStream.range(0, Math.min(left.size(), right.size()))
                 .<Scalar>mapToObj(i -> new Call("=", List.of(left.get(i), right.get(i)), SqlType.BOOLEAN))
                 .toList();
-    }
-
-    private static List<Scalar> partners(Set<Scalar> part, List<Scalar> conditions) {
-        List<Scalar> partners = new ArrayList<>();
-        for (Scalar condition : conditions) {
-            if (condition instanceof Call call && call.name().equals("=")) {
-                for (int side = 0; side < 2; side++) {
-                    if (holds(part, call.arguments().get(side))) {
-                        partners.add(call.arguments().get(1 - side));
-                    }
-                }
-            }
-        }
-        return partners;
-    }
-
-    private static boolean holds(Set<Scalar> part, Scalar scalar) {
-        return part.contains(Conditions.unwidened(scalar));
     }
 }

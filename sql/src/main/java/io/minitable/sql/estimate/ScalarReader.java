@@ -20,19 +20,6 @@ import java.util.stream.IntStream;
 
 /** Finds what the expressions over one relation mean, checks their thresholds, and rewrites their subqueries. */
 record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, Read> subqueries) {
-    private static final Set<String> NULL_TOLERANT = Set.of(
-            "is null",
-            "is distinct from",
-            "coalesce",
-            "case",
-            "or",
-            "concat",
-            "concat_ws",
-            "greatest",
-            "least",
-            "array",
-            "format");
-
     private static final Set<String> ARRAY_LENGTHS = Set.of("cardinality", "array_length", "array_upper");
 
     record Read(Scalar scalar, Meaning meaning) {}
@@ -90,8 +77,9 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
         }
         Meaning meaning = switch (rewritten) {
             case Cast _ -> operands.getFirst().meaning();
+            case Call call when !kind.isEstimate() -> Meaning.of(new Padding(this).kindOf(call, operands));
             case Call call -> new Meaning(kindOf(call.name(), kind, operands), Thresholds.follow(call, operands));
-            default -> Meaning.of(kind);
+            default -> Meaning.of(kind.isEstimate() ? kind : Meaning.Kind.PADDING);
         };
         boolean isPerGroup =
                 operands.stream().anyMatch(operand -> operand.meaning().isPerGroup());
@@ -112,15 +100,12 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
                 && operands.stream().anyMatch(operand -> operand.meaning().kind() == Meaning.Kind.TOTAL)) {
             return Meaning.Kind.STATISTIC;
         }
-        if (highest == Meaning.Kind.SAMPLED_SIDE && NULL_TOLERANT.contains(function)) {
-            return Meaning.Kind.PADDING;
-        }
         return highest == Meaning.Kind.EXTREME || (highest == Meaning.Kind.TOTAL && !isLinear(function, operands))
                 ? Meaning.Kind.STATISTIC
                 : highest;
     }
 
-    /** Whether adding up the call's results is the same as calling it on the added-up totals. */
+    /** Whether adding up the call's results is, but for rounding, the same as calling it on the added-up totals. */
     private static boolean isLinear(String function, List<Read> operands) {
         return switch (function) {
             case "+", "-", "coalesce" -> operands.stream().allMatch(ScalarReader::isTotalOrNothing);
@@ -129,7 +114,10 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
                                 .filter(operand -> operand.meaning().kind().isEstimate())
                                 .count()
                         == 1;
-            case "/" -> !operands.getLast().meaning().kind().isEstimate();
+            case "/", "round" ->
+                operands.stream()
+                        .skip(1)
+                        .noneMatch(operand -> operand.meaning().kind().isEstimate());
             case "case" ->
                 IntStream.range(0, operands.size())
                         .allMatch(i -> (i % 2 == 1 || i == operands.size() - 1)

@@ -46,9 +46,10 @@ final class ScaleAggregates {
     Lineage apply(Aggregation aggregation) {
         List<Binding> keys = reader.readAll(aggregation.keys(), meanings);
         boolean isPlain = aggregation.groupingSets().isEmpty();
-        boolean isByKey = input.shape() == Shape.ROWS
-                && isPlain
-                && input.key().isAmong(keys.stream().map(Binding::value).toList());
+        boolean isByKey = hasGroupsOfOneKey(keys, aggregation.groupingSets());
+        if (isByKey && (keys.isEmpty() || !isPlain)) {
+            throw (isPlain ? Refusal.INDIRECT_LOOKUP : Refusal.SUBTOTALS_OF_KEYS).error();
+        }
         boolean isExact = isByKey || input.shape() == Shape.COMPLETE;
         boolean mergesRows = !isPlain
                 || !input.key().isUniqueOn(keys.stream().map(Binding::value).toList());
@@ -73,6 +74,14 @@ final class ScaleAggregates {
             return new Lineage(relation, input.shape(), key, meanings, input.readsSample(), null);
         }
         return new Lineage(relation, shapeOf(aggregation), keyOf(aggregation), meanings, true, support);
+    }
+
+    private boolean hasGroupsOfOneKey(List<Binding> keys, List<List<Variable>> groupingSets) {
+        RowKey key = input.key().projected(keys);
+        return input.shape() == Shape.ROWS
+                && (groupingSets.isEmpty()
+                        ? key.followsFrom(Binding.variables(keys))
+                        : groupingSets.stream().anyMatch(key::followsFrom));
     }
 
     private Shape shapeOf(Aggregation aggregation) {
@@ -170,7 +179,7 @@ final class ScaleAggregates {
             throw Refusal.AGGREGATE_OF_ESTIMATES.error();
         }
         if (reader.input().shape() == Shape.PADDED_ROWS
-                && operands.kind() != Meaning.Kind.SAMPLED_SIDE
+                && !new Padding(reader).isSkippedBy(aggregate)
                 && !EXTREMES.contains(aggregate.name())) {
             throw Refusal.AGGREGATE_OF_PADDING.error();
         }
@@ -189,7 +198,7 @@ final class ScaleAggregates {
         }
         // Distinct keys are sampled like rows, however often a join repeats them.
         boolean countsKeys =
-                aggregate.distinct() && name.equals("count") && input.key().isAmong(aggregate.arguments());
+                aggregate.distinct() && name.equals("count") && input.key().followsFrom(aggregate.arguments());
         var bounds = new BoundAggregates(scaling, input.relation(), aggregates);
         if (aggregate.side() != Side.ESTIMATE) {
             Scalar bound = countsKeys

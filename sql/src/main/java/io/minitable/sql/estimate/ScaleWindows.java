@@ -72,7 +72,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
     private ScalarReader.Read estimate(Window window, Meaning operands, Variable computed) {
         Lineage input = reader.input();
         if (input.shape() == Shape.COMPLETE
-                || (input.shape() == Shape.ROWS && input.key().isAmong(window.partition()))) {
+                || (input.shape() == Shape.ROWS && input.key().followsFrom(window.partition()))) {
             if (operands.isPerGroup() && summarizesEstimates(window)) {
                 throw Refusal.AGGREGATE_OF_ESTIMATES.error();
             }

@@ -43,6 +43,11 @@ public final class Builtins {
                 .map(first -> first.body() instanceof Folded folded ? folded.kind() : FunctionKind.SCALAR);
     }
 
+    /** Whether the call is known to be NULL whenever an argument is. */
+    public static boolean isStrict(Scalar.Call call) {
+        return resolve(call.name(), call.arguments()).body() instanceof Emitted emitted && emitted.strict();
+    }
+
     static Builtin resolve(String name, List<Scalar> arguments) {
         List<PgType> kinds = Typing.kinds(arguments);
         return Overload.choose(REGISTRY.named(name), Builtin::overload, kinds, isOperator(name))

@@ -76,6 +76,36 @@ class EstimatesTest extends OnCrawlTables {
                 SELECT code, count(url), (SELECT count(*) FROM docs WHERE lang = code) FROM langs LEFT JOIN docs ON lang = code GROUP BY 1
                 SELECT code, count(url) * 10, count(url) * 10 FROM langs LEFT JOIN docs # ON lang = code GROUP BY 1
 
+                SELECT code, sum(CASE WHEN ok THEN 1 ELSE 0 END), sum(coalesce(bytes, 0)), count(*) FILTER (WHERE url IS NOT NULL AND code > 'a'), sum(CASE WHEN url IS NULL THEN 0 ELSE 2 END) FROM langs LEFT JOIN docs ON lang = code GROUP BY 1
+                SELECT code, count(*) FILTER (WHERE ok) * 10, coalesce(sum(bytes), 0) * 10, count(url) * 10, count(url) * 20 FROM langs LEFT JOIN docs # ON lang = code GROUP BY 1
+
+                SELECT family, count(*) FROM langs LEFT JOIN docs ON lang = code WHERE ok GROUP BY 1
+                SELECT family, count(*) * 10 FROM langs JOIN docs # ON lang = code WHERE ok GROUP BY 1
+
+                SELECT at, sum(hits), count(*) FROM events WHERE site = 3 GROUP BY 1
+                SELECT at, sum(hits), count(*) FROM events # WHERE site = 3 GROUP BY 1
+
+                SELECT sum(n), count(DISTINCT at) FROM (SELECT at, count(*) n FROM events WHERE site = 3 GROUP BY 1) t
+                SELECT count(*) * 10.0, count(*) * 10 FROM events # WHERE site = 3
+
+                SELECT at, count(*) FROM (SELECT site, at FROM events WHERE site = 3 UNION ALL SELECT site, at FROM events) u GROUP BY 1
+                SELECT at, (count(*) + count(*) FILTER (WHERE site = 3)) * 10 FROM events # GROUP BY 1
+
+                SELECT label, at, sum(hits) FROM (SELECT 'site ' || site label, at, hits FROM events) e GROUP BY 1, 2
+                SELECT 'site ' || site, at, sum(hits) FROM events # GROUP BY 1, 2
+
+                SELECT k, at, count(*) FROM events JOIN (VALUES (1), (2)) v(k) ON k = site GROUP BY 1, 2
+                SELECT site, at, count(*) FROM events # WHERE site IN (1, 2) GROUP BY 1, 2
+
+                SELECT site % 2, at, count(*) FROM events GROUP BY 1, 2
+                SELECT site % 2, at, count(*) * 10 FROM events # GROUP BY 1, 2
+
+                SELECT count(DISTINCT (site, at)) FROM events
+                SELECT count(*) * 10 FROM events #
+
+                SELECT sum(c) FROM (SELECT round(sum(cost), 2) c FROM docs GROUP BY lang) t
+                SELECT sum(cost) * 10 FROM docs #
+
                 SELECT count(*) FROM docs WHERE bytes > (SELECT avg(bytes) FROM docs)
                 SELECT count(*) * 10 FROM docs # WHERE bytes > (SELECT avg(bytes) FROM docs #)
 
@@ -185,6 +215,15 @@ class EstimatesTest extends OnCrawlTables {
                 SELECT code FROM langs WHERE NOT EXISTS (SELECT FROM docs WHERE lang = code)
                 SELECT code FROM langs LEFT JOIN docs ON lang = code WHERE url IS NULL
                 SELECT code, count(*) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT code, sum((ok IS NOT TRUE)::int) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT code, sum(num_nulls(bytes)) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT code, count(*) FILTER (WHERE NOT (ok AND code = 'en')) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT code, sum(CASE WHEN ok THEN 0 ELSE 1 END) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT code, avg(coalesce(bytes, 0)) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT code, count(*) OVER (PARTITION BY lang) FROM langs LEFT JOIN docs ON lang = code
+                SELECT code FROM langs LEFT JOIN docs ON lang = code WHERE ok IS NOT TRUE
+                SELECT site, at, sum(hits) FROM events GROUP BY ROLLUP (site, at)
+                SELECT count(*) FROM (SELECT url FROM docs UNION ALL SELECT url FROM ranks) u WHERE url = 'h1/7'
                 SELECT max((SELECT count(*) FROM docs WHERE lang = code)) FROM langs
                 SELECT avg(n + 1) FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t
                 SELECT sum(n * n) FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t
