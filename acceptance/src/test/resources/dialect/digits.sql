@@ -51,3 +51,5 @@ select 1 intersect select 1.00
 select qty from sales except select 2.5 order by 1
 select count(*) from sales where qty / 3.0 * 3 in (select seats from terms)
 select id from mixed where round(n, s) > 1 order by id
+select coalesce(coalesce(discount, 0), round(qty::numeric, 1))::text, coalesce(coalesce(discount, 0), qty), coalesce(discount, 0)::numeric(12,4) from sales order by id limit 50
+select generate_series(0, 3.50, 1), generate_series(0.25, 100, 30)

@@ -36,3 +36,6 @@ select a.id, to_json(p), json_build_object('p', p.*) from accounts a left join p
 select json_agg(array[qty, null] order by id), json_build_object(), json_build_array(), to_json(array[]::int[]), to_json(null::int[]), to_json(interval '1 day'), to_json('\x01'::bytea), to_json(array['a"', null]), to_jsonb(array[timestamp '2024-01-01']), to_json(E'\x1f\x7f\b'::text), to_json(1e30::float8), to_jsonb(1e30::float8) from (select * from sales order by id limit 2) t
 select props::jsonb -> 'tags' t, count(*), count(distinct props::jsonb -> 'value') from hits group by rollup (1) order by 1, 2
 select distinct props::jsonb -> 'device' from hits order by 1
+select (j::json #> '{}')::text, j::json #>> '{}' from (values (1, E'\n\t 1.0 '), (2, ' null '), (3, ' "a " '), (4, ' [ 1] '), (5, 'false'), (6, ' {} ')) v(n, j) order by n
+select jsonb_pretty(j::jsonb), jsonb_strip_nulls(j::jsonb) from (values (1, 'null'), (2, '"a"'), (3, '[]'), (4, '[[],{},[null,{"a":null}]]'), (5, '{"b":{"c":null},"a":null,"d":[1,2e2]}'), (6, null)) v(n, j) order by n
+select jsonb_pretty(props::jsonb), jsonb_strip_nulls(props::jsonb) from hits order by account_id, at limit 50

@@ -246,3 +246,11 @@ select count(*) from sales where extract(second from date_trunc('hour', now() - 
 select regexp_substr(agent, '\d+', 1, 2), regexp_substr(agent, '(z)?curl', 1, 1, '', 1), regexp_substr(agent, 'CURL', 1, 1, 'i', 1), regexp_substr(agent, 'c', 1, 1, '', 2) from hits group by agent order by agent
 select string_to_array(tags, ',', 'a'), array_ndims(string_to_array(tags, ',')), array_positions(string_to_array(tags, ','), 'a'), date_add(signed_up, '1 month'), to_char(signed_up, 'TMMonth TMdy TMDAY') from accounts order by id limit 6
 select (at - date_trunc('day', at))::interval(0), (date_trunc('day', at) - at - interval '1 mon')::interval(1), interval '-1.5 s'::interval(0), interval '59.5 s'::interval(0) from hits order by account_id, at limit 50
+select count(*) filter (where qty > 0 and price / qty > 10), count(*) filter (where discount = 0 or price / discount > 500) from sales
+select count(*) from (select price / qty unit from sales where qty <> 0) t where unit > 10
+select count(*), count(p.sku) from sales s left join products p on p.sku = s.sku and s.qty > 0 and s.price / s.qty > p.cost
+select to_char(placed, 'YYYYMMDD')::date, to_date(placed::text, 'YYYY-MM-DD'), count(*) from sales group by 1, 2 order by 1
+select date_trunc('day', g) d, sum(count(*)) over (order by date_trunc('day', g) range '6 days' preceding), sum(count(*)) over (order by date_trunc('day', g) desc range between '1 month' preceding and '2 days' following) from generate_series(timestamptz '2024-03-01', '2024-12-01', '7 hours') g group by 1 order by 1
+select d, count(*) over (order by d range between '1 day' following and '1 week 2 hours' following) from (select generate_series(timestamptz '2024-03-01', '2024-12-01', '1 day') d union all select null) t order by 1
+select g from generate_series(timestamptz '2024-03-09 02:30', '2024-03-13', '1 day') g union all select generate_series(timestamptz '2024-11-03 01:30-04', '2024-11-06', '1 day') order by 1
+select g, n from generate_series(timestamptz '2024-12-31', '2023-04-03', '-1 month -1 day') with ordinality t(g, n) order by n

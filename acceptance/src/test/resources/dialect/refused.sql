@@ -34,3 +34,4 @@ with recursive g(n, v) as (select 1, 100.0 union all select n + 1, v * 1.05 from
 select jsonb_agg(distinct props::jsonb) from hits
 select json_agg(e) from (select null::int) e
 select rank(100) within group (order by ms) from hits
+select * from jsonb_to_record('{"a": 1}') r(a int)

@@ -9,6 +9,7 @@ import io.minitable.engine.function.Json.Flavor;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.Function;
@@ -27,16 +28,21 @@ public enum JavaFunction {
     /** Microseconds since 1970 on this server's clock. */
     CLOCK(_ -> Long.toString(Micros.of(Instant.now()))),
 
+    /** A {@link CalendarSeries}, from its start, its stop, the months and days of its step, and its zone. */
+    CALENDAR_SERIES(
+            given -> new CalendarSeries(ZoneId.of(given[4]), Integer.parseInt(given[2]), Integer.parseInt(given[3]))
+                    .between(Long.parseLong(given[0]), Long.parseLong(given[1]))),
+
     /** The digits of a {@linkplain Recipes recipe}. */
     NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),
     NUMERIC_SCALE(given -> Integer.toString(Recipes.evaluate(given[0]).scale())),
     NUMERIC_KEY(given -> SortKeys.of(Recipes.evaluate(given[0]))),
 
     /** The value at the end of a {@linkplain Json#follow path}, whose steps come after the document. */
-    JSON_AT(given -> follow(Flavor.JSON, given, Json::text)),
-    JSONB_AT(given -> follow(Flavor.JSONB, given, Jsonb::normalized)),
-    JSON_TEXT_AT(given -> follow(Flavor.JSON, given, found -> found.unquoted(Json::text))),
-    JSONB_TEXT_AT(given -> follow(Flavor.JSONB, given, found -> found.unquoted(Jsonb::normalized))),
+    JSON_AT(given -> follow(Flavor.JSON, given, found -> asWritten(given, found))),
+    JSONB_AT(given -> follow(Flavor.JSONB, given, JsonbWriter::normalized)),
+    JSON_TEXT_AT(given -> follow(Flavor.JSON, given, found -> found.unquoted(value -> asWritten(given, value)))),
+    JSONB_TEXT_AT(given -> follow(Flavor.JSONB, given, found -> found.unquoted(JsonbWriter::normalized))),
     JSON_STRING(given -> Json.quoted(given[0])),
     JSON_VALID(given -> Boolean.toString(Json.isValid(given[0]))),
     JSON_TYPE(given -> Json.of(given[0]).kind().sqlName()),
@@ -50,7 +56,9 @@ public enum JavaFunction {
     JSONB_HAS(given -> Boolean.toString(Jsonb.has(Json.checked(given[0]), given[1]))),
     JSONB_CONTAINS(given -> Boolean.toString(Jsonb.contains(Json.checked(given[0]), Json.of(given[1])))),
     JSONB_JOINED(given -> Jsonb.joined(Json.of(given[0]), Json.of(given[1]))),
-    JSONB_WITHOUT(given -> Jsonb.without(Json.of(given[0]), given[1]));
+    JSONB_WITHOUT(given -> Jsonb.without(Json.of(given[0]), given[1])),
+    JSONB_WITHOUT_NULLS(given -> JsonbWriter.withoutNulls(Json.of(given[0]))),
+    JSONB_PRETTY(given -> JsonbWriter.pretty(Json.of(given[0])));
 
     /** As long as the largest row. */
     private static final int MAX_ARGUMENT_CHARACTERS = 1 << 20;
@@ -69,6 +77,11 @@ public enum JavaFunction {
     private static @Nullable String follow(Flavor flavor, String[] given, Function<Json, @Nullable String> show) {
         Json found = Json.follow(flavor, given[0], Arrays.asList(given).subList(1, given.length));
         return found == null ? null : show.apply(found);
+    }
+
+    /** At the end of an empty path, PostgreSQL keeps the spaces before a scalar, though not those before a bracket. */
+    private static String asWritten(String[] given, Json found) {
+        return given.length == 1 && found.isScalar() ? given[0].stripTrailing() : found.text();
     }
 
     /** The SQL of a call. An argument that is too long is cut just past the limit, so that it never reaches the heap. */

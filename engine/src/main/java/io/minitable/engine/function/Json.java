@@ -126,6 +126,10 @@ record Json(String text) {
         };
     }
 
+    boolean isScalar() {
+        return kind() != Kind.ARRAY && kind() != Kind.OBJECT;
+    }
+
     List<Json> elements() {
         require(Kind.ARRAY);
         return parts(text, _ -> true).stream().map(Member::value).toList();

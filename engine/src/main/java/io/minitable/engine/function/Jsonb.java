@@ -10,11 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** What {@code jsonb} does beyond {@code json}: its normal form, and the operators on it. */
+/** What {@code jsonb} does beyond {@code json}: the order of its keys, and the operators on it. */
 final class Jsonb {
-    /** An exponent makes a short text long. */
-    private static final int MAX_CHARACTERS = 2 << 20;
-
     /** Shorter keys first, in UTF-8. */
     private static final Comparator<String> KEY_ORDER = Comparator.comparing(
             key -> key.getBytes(StandardCharsets.UTF_8),
@@ -22,44 +19,11 @@ final class Jsonb {
 
     private Jsonb() {}
 
-    static String normalized(Json value) {
-        return write(value, new StringBuilder()).toString();
-    }
-
     /** In their order, with the last of equal keys. */
     static Map<String, Json> members(Json object) {
         Map<String, Json> members = new TreeMap<>(KEY_ORDER);
         object.members().forEach(member -> members.put(member.key(), member.value()));
         return members;
-    }
-
-    private static StringBuilder write(Json value, StringBuilder text) {
-        if (text.length() > MAX_CHARACTERS) {
-            throw SqlState.LIMIT_EXCEEDED.error("a jsonb value is longer than " + MAX_CHARACTERS + " characters");
-        }
-        return switch (value.kind()) {
-            case NULL, BOOLEAN -> text.append(value.text());
-            case STRING -> text.append(Json.quoted(value.string()));
-            case NUMBER -> text.append(value.number().toPlainString());
-            case ARRAY -> writeArray(value.elements(), text);
-            case OBJECT -> writeObject(members(value), text);
-        };
-    }
-
-    private static StringBuilder writeArray(List<Json> elements, StringBuilder text) {
-        int start = text.append('[').length();
-        elements.forEach(element -> write(element, text.append(text.length() == start ? "" : ", ")));
-        return text.append(']');
-    }
-
-    private static StringBuilder writeObject(Map<String, Json> members, StringBuilder text) {
-        int start = text.append('{').length();
-        members.forEach((key, value) -> write(
-                value,
-                text.append(text.length() == start ? "" : ", ")
-                        .append(Json.quoted(key))
-                        .append(": ")));
-        return text.append('}');
     }
 
     /** {@code ?}. A string counts as a key of the array that holds it, and of itself. */
@@ -71,13 +35,13 @@ final class Jsonb {
 
     /** {@code @>}. Only at the top does an array contain a scalar that it holds. */
     static boolean contains(Json whole, Json part) {
-        boolean asArray = whole.kind() == Kind.ARRAY && part.kind() != Kind.ARRAY && part.kind() != Kind.OBJECT;
+        boolean asArray = whole.kind() == Kind.ARRAY && part.isScalar();
         return new Containment().holds(whole, asArray ? new Json("[" + part.text() + "]") : part);
     }
 
     /** Each part of the one value may be tried against each of the other, so the work is counted. */
     private static final class Containment {
-        private long charactersLeft = 10L * MAX_CHARACTERS;
+        private long charactersLeft = 10L * JsonbWriter.MAX_CHARACTERS;
 
         boolean holds(Json whole, Json part) {
             spend(whole);
@@ -115,12 +79,12 @@ final class Jsonb {
         if (left.kind() == Kind.OBJECT && right.kind() == Kind.OBJECT) {
             Map<String, Json> members = members(left);
             members.putAll(members(right));
-            return writeObject(members, new StringBuilder()).toString();
+            return JsonbWriter.object(members);
         }
         List<Json> elements = Stream.of(left, right)
                 .flatMap(side -> asElements(side).stream())
                 .toList();
-        return writeArray(elements, new StringBuilder()).toString();
+        return JsonbWriter.array(elements);
     }
 
     /** {@code -}. */
@@ -128,12 +92,12 @@ final class Jsonb {
         if (value.kind() == Kind.OBJECT) {
             Map<String, Json> members = members(value);
             members.remove(key);
-            return writeObject(members, new StringBuilder()).toString();
+            return JsonbWriter.object(members);
         }
         List<Json> kept = value.elements().stream()
                 .filter(element -> !isString(element, key))
                 .toList();
-        return writeArray(kept, new StringBuilder()).toString();
+        return JsonbWriter.array(kept);
     }
 
     private static List<Json> asElements(Json value) {

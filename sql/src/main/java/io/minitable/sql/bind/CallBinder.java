@@ -278,7 +278,7 @@ final class CallBinder {
                         .map(typing::resolved)
                         .toList(),
                 order,
-                frame == null ? null : frame.map(offset -> frameOffset(frame.unit(), offset, order)));
+                frame == null ? null : new FrameBinder(context, expressions, order).bind(frame));
         bound.children().forEach(child -> ExpressionBinder.requireNoWindow("a window function", child));
         return bound;
     }
@@ -302,23 +302,5 @@ final class CallBinder {
                 base.partition(),
                 window.order().isEmpty() ? base.order() : window.order(),
                 window.frame() == null ? base.frame() : window.frame());
-    }
-
-    private Scalar frameOffset(Frame.Unit unit, Expression offset, List<SortKey> order) {
-        PgType kind = PgType.INT8;
-        if (unit == Frame.Unit.RANGE) {
-            if (order.size() != 1) {
-                throw Failures.windowing("RANGE with an offset requires exactly one ORDER BY column");
-            }
-            SqlType key = order.getFirst().value().type();
-            kind = key.isInteger()
-                    ? PgType.INT8
-                    : Coercions.category(key.kind()) == Coercions.Category.NUMBER ? key.kind() : PgType.INTERVAL;
-        }
-        Object value = expressions.constant("a window frame", offset, kind).orElse(null);
-        if (!context.describing() && (value == null || (value instanceof Number number && number.doubleValue() < 0))) {
-            throw new SqlState("22013").error("a window frame's offset must not be NULL or negative");
-        }
-        return Scalars.constant(value, SqlType.of(kind));
     }
 }

@@ -59,6 +59,13 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
             // The binder made this cast. One that a user writes has rounded to its scale already.
             return operand(cast.value());
         }
+        if (from.isFixedNumeric()
+                && to.isFixedNumeric()
+                && to.scale() == from.scale()
+                && to.precision() >= from.precision()) {
+            // Room for more whole digits changes none.
+            return of(cast.value());
+        }
         if (to.isFloatingNumeric()) {
             return Optional.of(
                     Numbers.isNumber(from)

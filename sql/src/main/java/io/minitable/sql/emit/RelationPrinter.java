@@ -181,7 +181,9 @@ final class RelationPrinter {
                                     window.function(),
                                     window.partition().stream().map(asColumn).toList(),
                                     SortKey.mapAll(window.order(), asColumn),
-                                    window.frame()));
+                                    window.frame() == null
+                                            ? null
+                                            : window.frame().map(asColumn)));
                 })
                 .toList();
         Select input = select(windowing.input()).open(true);

@@ -62,7 +62,7 @@ public final class Allowance {
 
     private static boolean builds(Call call) {
         return switch (call.name()) {
-            case "repeat", "lpad", "rpad", "generate_series" -> true;
+            case "repeat", "lpad", "rpad", "generate_series", ArrayFunctions.CALENDAR_SERIES -> true;
             case "replace", "regexp_replace" -> lengthens(call.arguments().get(2));
             default -> false;
         };

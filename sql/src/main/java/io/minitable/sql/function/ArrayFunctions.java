@@ -1,5 +1,6 @@
 package io.minitable.sql.function;
 
+import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -16,8 +17,16 @@ import java.util.stream.Stream;
 
 /** Arrays of one dimension, and the functions that return sets, which are written as the list of their rows. */
 public final class ArrayFunctions {
+    static final String CALENDAR_SERIES = "calendar generate_series";
+
     private static final Set<String> SET_RETURNING = Stream.concat(
-                    Stream.of("unnest", "generate_series", "generate_subscripts", "regexp_matches", "_pg_expandarray"),
+                    Stream.of(
+                            "unnest",
+                            "generate_series",
+                            CALENDAR_SERIES,
+                            "generate_subscripts",
+                            "regexp_matches",
+                            "_pg_expandarray"),
                     Stream.of("array_elements", "array_elements_text", "object_keys", "each value", "each_text value")
                             .flatMap(name -> Stream.of("json_" + name, "jsonb_" + name)))
             .collect(Collectors.toUnmodifiableSet());
@@ -145,10 +154,7 @@ public final class ArrayFunctions {
                 call -> series(call, "{1} - CAST({0} AS DOUBLE)", "{2}", "generate_series({0}, {1}, {2})"));
         registry.add(
                 "generate_series(numeric, numeric, numeric) numeric",
-                arguments -> arguments.stream()
-                        .map(Scalar::type)
-                        .reduce(Coercions::widest)
-                        .orElseThrow(),
+                ArrayFunctions::numericSeriesType,
                 new Builtin.Emitted(
                         false,
                         call -> series(
@@ -159,7 +165,10 @@ public final class ArrayFunctions {
                                         + ") AS BIGINT)), lambda step: {0} + step * {2})")));
         registry.defineLenient(
                 "generate_series(timestamp, timestamp, interval) timestamp",
-                call -> series(call, "epoch({1}) - epoch({0})", "epoch({2})", "generate_series({0}, {1}, {2})"));
+                call -> timeSeries(call, "generate_series({0}, {1}, {2})"));
+        registry.defineLenient(
+                CALENDAR_SERIES + "(timestamptz, timestamptz, interval, text) timestamptz",
+                ArrayFunctions::calendarSeries);
         registry.expand(
                 "generate_series(timestamptz, timestamptz, interval) timestamptz", ArrayFunctions::instantSeries);
     }
@@ -174,13 +183,23 @@ public final class ArrayFunctions {
                 + " ELSE " + list + " END");
     }
 
+    /** The stop gives the series whole digits, but none after the point. */
+    private static SqlType numericSeriesType(List<Scalar> arguments) {
+        SqlType steps =
+                Coercions.widest(arguments.get(0).type(), arguments.get(2).type());
+        SqlType all = Coercions.widest(steps, arguments.get(1).type());
+        return all.isFixedNumeric() ? SqlType.numeric(all.wholeDigits(), steps.scale()) : all;
+    }
+
     /** Steps of days and months follow the local clock, and shorter steps follow elapsed time. */
     private static Scalar instantSeries(Typing typing, List<Scalar> arguments) {
         Scalar step = arguments.getLast();
         ZoneId zone = typing.zone();
-        if (step instanceof Constant(Interval parts, var _)
-                && (parts.micros() == 0 || (parts.months() == 0 && parts.days() == 0))) {
-            zone = parts.micros() == 0 ? zone : ZoneOffset.UTC;
+        boolean followsClock = typing.dependsOnClockChanges(step);
+        if (followsClock && step instanceof Constant(Interval parts, var _) && parts.micros() == 0) {
+            return typing.call(CALENDAR_SERIES, arguments.get(0), arguments.get(1), step, Constant.text(zone.getId()));
+        } else if (!followsClock && step instanceof Constant && !Zones.isFixed(zone)) {
+            zone = ZoneOffset.UTC;
         } else if (!Zones.isFixed(zone) && !Scalars.contains(step, Scalar.Parameter.class::isInstance)) {
             throw Errors.unsupported("generate_series with a computed or mixed step in a time zone with summer time");
         }
@@ -191,5 +210,17 @@ public final class ArrayFunctions {
                         Zones.toLocal(arguments.get(1), zone),
                         step),
                 zone);
+    }
+
+    private static String calendarSeries(Invocation call) {
+        Interval step = (Interval) call.constant(2);
+        String micros = JavaFunction.CALENDAR_SERIES.sql(
+                "CAST(epoch_us({0}) AS VARCHAR)",
+                "CAST(epoch_us({1}) AS VARCHAR)", "'" + step.months() + "'", "'" + step.days() + "'", "{3}");
+        return timeSeries(call, "list_transform(CAST(" + micros + " AS BIGINT[]), lambda item: make_timestamp(item))");
+    }
+
+    private static String timeSeries(Invocation call, String list) {
+        return series(call, "epoch({1}) - epoch({0})", "epoch({2})", list);
     }
 }

@@ -133,7 +133,9 @@ public final class Casts {
                         + " WHEN regexp_full_match({0}, '(?i)\\s*(f|fa|fal|fals|false|n|no|of|off|0)\\s*') THEN false"
                         + " ELSE " + invalid("22P02", to) + " END";
             case DATE, TIMESTAMP ->
-                "CASE WHEN regexp_full_match({0}, '" + (ISO_TIMESTAMP + ISO_OFFSET).replace("{", "{{") + "?\\s*') THEN "
+                "CASE WHEN regexp_full_match({0}, '[1-9]\\d{{7}') THEN " + Literals.cast("strptime({0}, '%Y%m%d')", to)
+                        + " WHEN regexp_full_match({0}, '" + (ISO_TIMESTAMP + ISO_OFFSET).replace("{", "{{")
+                        + "?\\s*') THEN "
                         + Literals.cast(
                                 "CAST(regexp_extract({0}, " + Template.text(ISO_TIMESTAMP) + ") AS TIMESTAMP)", to)
                         + " ELSE " + invalid("22007", to) + " END";

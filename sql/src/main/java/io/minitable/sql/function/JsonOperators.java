@@ -70,6 +70,8 @@ public final class JsonOperators {
         registry.expand("<@(jsonb, jsonb) bool", (typing, arguments) -> typing.call("@>", arguments.reversed()));
         registry.define("||(jsonb, jsonb) jsonb", JavaFunction.JSONB_JOINED.sql("{0}", "{1}"));
         registry.define("-(jsonb, text) jsonb", JavaFunction.JSONB_WITHOUT.sql("{0}", "{1}"));
+        registry.define("jsonb_strip_nulls(jsonb) jsonb", JavaFunction.JSONB_WITHOUT_NULLS.sql("{0}"));
+        registry.define("jsonb_pretty(jsonb) text", JavaFunction.JSONB_PRETTY.sql("{0}"));
         registry.define(
                 "jsonb scalar(jsonb, text) text",
                 "CASE WHEN " + JavaFunction.JSON_TYPE.sql("{0}") + " NOT IN ({1}, 'null') THEN "

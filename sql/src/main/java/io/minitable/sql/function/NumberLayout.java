@@ -9,10 +9,23 @@ import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** {@code to_char} of numbers, for constant layouts of digits, commas and a point, with fixed text around them. */
+/** {@code to_char} of numbers, for constant layouts of digits, commas, a point and a sign, with fixed text around them. */
 final class NumberLayout {
     private static final Pattern LAYOUT = Pattern.compile(
-            "(?<fill>FM|fm)?(?<before>[$€£]?)(?<whole>[90](?:[90,G]{0,30}[90])?)(?:[.D](?<fraction>[90]{1,15}))?(?<after>([ %]|\"[^\"\\\\]{0,99}\"){0,99})");
+            "(?<fill>FM|fm)?(?<before>[$€£]?)(?<leadingSign>S)?(?<whole>[90](?:[90,G]{0,30}[90])?)(?:[.D](?<fraction>[90]{1,15}))?(?<trailingSign>S|MI|PR)?(?<after>([ %]|\"[^\"\\\\]{0,99}\"){0,99})");
+
+    /** What stands on each side of a negative number, and of any other. */
+    private record Sign(String minusBefore, String plusBefore, String minusAfter, String plusAfter) {
+        static Sign of(Matcher layout, boolean fill) {
+            String blank = fill ? "" : " ";
+            return switch (layout.group("trailingSign")) {
+                case null -> new Sign("-", layout.group("leadingSign") == null ? "" : "+", "", "");
+                case "S" -> new Sign("", "", "-", "+");
+                case "MI" -> new Sign("", "", "-", blank);
+                default -> new Sign("<", "", ">", blank);
+            };
+        }
+    }
 
     private NumberLayout() {}
 
@@ -22,27 +35,32 @@ final class NumberLayout {
 
     private static String format(Invocation call) {
         Matcher layout = LAYOUT.matcher(call.text(1));
-        if (!layout.matches()) {
+        if (!layout.matches() || (layout.group("leadingSign") != null && layout.group("trailingSign") != null)) {
             throw Errors.unsupported(
-                    "the number layout \"" + call.text(1) + "\"", "Use FM, 9, 0, commas and one point.");
+                    "the number layout \"" + call.text(1) + "\"", "Use FM, 9, 0, commas, one point, and S, MI or PR.");
         }
         String whole = layout.group("whole").replace('G', ',');
         String fraction = Objects.requireNonNullElse(layout.group("fraction"), "");
         boolean fill = layout.group("fill") != null;
         int digits = whole.replace(",", "").length();
         String wholeDigits = "split_part(ltrim({0}, '-'), '.', 1)";
-        String number = "CASE WHEN starts_with({0}, '-') THEN '-' ELSE '' END || " + "regexp_replace("
-                + grouped(wholeDigits, whole, fraction.isEmpty()) + fractionSql(fraction, fill) + ", '^\\.$', '0.')";
-        String overflow = "CASE WHEN starts_with({0}, '-') THEN '-' ELSE '' END || '"
-                + (whole + (fraction.isEmpty() ? "" : "." + fraction)).replaceAll("[90]", "#") + "'";
-        String chosen =
-                "CASE WHEN length(" + wholeDigits + ") > " + digits + " THEN " + overflow + " ELSE " + number + " END";
-        int width = 1 + whole.length() + (fraction.isEmpty() ? 0 : fraction.length() + 1);
+        String number = "regexp_replace(" + grouped(wholeDigits, whole, fraction.isEmpty())
+                + fractionSql(fraction, fill) + ", '^\\.$', '0.')";
+        String overflow = "'" + (whole + (fraction.isEmpty() ? "" : "." + fraction)).replaceAll("[90]", "#") + "'";
+        Sign sign = Sign.of(layout, fill);
+        String chosen = bySign(sign.minusBefore, sign.plusBefore) + " || CASE WHEN length(" + wholeDigits + ") > "
+                + digits + " THEN " + overflow + " ELSE " + number + " END";
+        int width = sign.minusBefore.length() + whole.length() + (fraction.isEmpty() ? 0 : fraction.length() + 1);
         return Template.fill(
                 "(" + Template.text(layout.group("before")) + " || "
                         + (fill ? chosen : "lpad(" + chosen + ", " + width + ", ' ')") + " || "
+                        + bySign(sign.minusAfter, sign.plusAfter) + " || "
                         + Template.text(layout.group("after").replace("\"", "")) + ")",
                 rounded(call, fraction.length()));
+    }
+
+    private static String bySign(String negative, String otherwise) {
+        return "CASE WHEN starts_with({0}, '-') THEN '" + negative + "' ELSE '" + otherwise + "' END";
     }
 
     private static String rounded(Invocation call, int scale) {

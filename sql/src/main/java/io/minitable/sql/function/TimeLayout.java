@@ -65,9 +65,7 @@ final class TimeLayout {
         registry.define(
                 "to_char(T, text) text T=time|interval",
                 call -> format(call, field -> field.matches("HH24|MI|SS|MS|US|DD")));
-        registry.define(
-                "layout to_timestamp(text, text) timestamp",
-                call -> call.fill("strptime({0}, " + Template.text(readingCodes(call.text(1))) + ")"));
+        registry.define("layout to_timestamp(text, text) timestamp", TimeLayout::read);
         registry.expand(
                 "to_date(text, text) date",
                 (typing, arguments) -> typing.convert(typing.call("layout to_timestamp", arguments), SqlType.DATE));
@@ -145,6 +143,14 @@ final class TimeLayout {
         return Character.isLowerCase(written.charAt(0))
                 ? "lower(" + sql + ")"
                 : Character.isLowerCase(written.charAt(1)) ? sql : "upper(" + sql + ")";
+    }
+
+    /** PostgreSQL ignores what follows the last field, which is how a date is read from a timestamp's text. */
+    private static String read(Invocation call) {
+        String codes = readingCodes(call.text(1));
+        String text =
+                codes.matches("%[Ymd]([-/.]%[Ymd])+") ? "regexp_replace({0}, '^([-/.0-9]+[0-9])[ T].*', '\\1')" : "{0}";
+        return call.fill("strptime(" + text + ", " + Template.text(codes) + ")");
     }
 
     /** DuckDB is stricter than PostgreSQL about separators, so it fails on some text that PostgreSQL reads. */

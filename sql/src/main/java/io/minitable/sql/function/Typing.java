@@ -12,6 +12,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.Coercions.Context;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -58,6 +59,13 @@ public final class Typing {
 
     ZoneId zone() {
         return session.timeZone();
+    }
+
+    /** Whether the value is an interval with months or days, whose length varies in the session's time zone. */
+    public boolean dependsOnClockChanges(Scalar value) {
+        return value instanceof Constant(Interval span, var _)
+                && (span.months() != 0 || span.days() != 0)
+                && !Zones.isFixed(zone());
     }
 
     public static List<PgType> kinds(List<? extends Scalar> scalars) {

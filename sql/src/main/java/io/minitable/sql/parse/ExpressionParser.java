@@ -15,6 +15,7 @@ import io.minitable.sql.syntax.Expression.SubqueryKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Parses operators by precedence climbing, with the levels of PostgreSQL's grammar. */
 final class ExpressionParser {
@@ -172,7 +173,7 @@ final class ExpressionParser {
     private Expression test(Expression value) {
         String word = tokens.next().text();
         if (!word.equals("is")) {
-            return negateIf(word.equals("notnull"), Operator.of("is null", value));
+            return nullTest(word.equals("notnull"), value);
         }
         boolean negated = tokens.accept("not");
         if (tokens.accept("distinct", "from")) {
@@ -183,7 +184,15 @@ final class ExpressionParser {
         if (test.equals("json")) {
             tokens.refuse("IS JSON", "value", "scalar", "array", "object", "with", "without");
         }
-        return negateIf(negated, Operator.of("is " + test, value));
+        return test.equals("null") ? nullTest(negated, value) : negateIf(negated, Operator.of("is " + test, value));
+    }
+
+    /** A row is NULL if all its fields are, and not NULL if none is. */
+    private static Expression nullTest(boolean negated, Expression value) {
+        UnaryOperator<Expression> test = field -> negateIf(negated, Operator.of("is null", field));
+        return value instanceof Expression.Row row && !row.fields().isEmpty()
+                ? new Operator("and", row.fields().stream().map(test).toList())
+                : test.apply(value);
     }
 
     private Expression pattern(Expression value) {

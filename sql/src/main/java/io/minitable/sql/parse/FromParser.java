@@ -84,8 +84,17 @@ final class FromParser {
             return item -> item;
         }
         String alias = tokens.identifier();
-        List<String> columns = tokens.optionalColumnList();
+        List<String> columns = tokens.at("(") ? tokens.parenthesizedList(this::columnAlias) : List.of();
         return item -> new Aliased(item, alias, columns);
+    }
+
+    private String columnAlias() {
+        String name = tokens.identifier();
+        if (tokens.atIdentifier()) {
+            throw Errors.unsupported(
+                    "a list of columns with types, as for jsonb_to_record", "Take each field with ->>, and cast it.");
+        }
+        return name;
     }
 
     /** The hash decides which rows are in a sample, so every method and seed gives the same rows. */
