@@ -165,7 +165,7 @@ public final class ControlClient {
                     } else if (response.getDone()) {
                         result.complete(response.getDetail());
                     } else if (!result.isDone()) {
-                        repeat(request, result);
+                        repeat(request.toBuilder().setBegun(true).build(), result);
                     }
                 });
     }

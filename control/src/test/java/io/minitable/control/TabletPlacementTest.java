@@ -139,6 +139,22 @@ class TabletPlacementTest {
     }
 
     @Test
+    void anUndrainEndsADrainThatIsStillWaiting() {
+        cluster.createTable("docs", 20);
+        cluster.node("t4").crash();
+        cluster.node("t5").crash();
+        CompletableFuture<String> drained = client.drainNode("t1");
+        cluster.runSeconds(5);
+        assertThat(cluster.listing("t1").getState()).isEqualTo("draining");
+
+        cluster.await(client.undrainNode("t1"));
+        cluster.runSeconds(5);
+
+        assertThat(cluster.listing("t1").getState()).isEqualTo("up");
+        cluster.assertRefused(drained, SqlState.NOT_IN_PREREQUISITE_STATE);
+    }
+
+    @Test
     void lastingLoadMovesReplicasAndABurstDoesNot() {
         cluster.createTable("docs", 20);
         cluster.runSeconds(10);

@@ -236,7 +236,7 @@ public final class Leader {
             case CHANGE_CATALOG -> catalogOperations.begin(request.getRequestId(), request.getChangeCatalog());
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));
-            case DRAIN_NODE -> placementOperations.drain(request.getDrainNode());
+            case DRAIN_NODE -> placementOperations.drain(request.getDrainNode(), request.getBegun());
             case UNDRAIN_NODE -> placementOperations.undrain(request.getUndrainNode());
             case FORCE_TABLET -> forcedRecovery.begin(request.getRequestId(), request.getForceTablet());
             case OPERATION_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");

@@ -121,7 +121,7 @@ final class PlacementOperations {
     }
 
     /** Counts once a call, as a count visits every tablet and a drain takes many calls anyway. */
-    CompletableFuture<Operation> drain(String name) {
+    CompletableFuture<Operation> drain(String name, boolean begun) {
         return Census.take(term, survey, tablets).thenCompose(census -> {
             NodeRecord node = term.state().nodes().requireNamed(name);
             long nodeId = NodeRegistry.refOf(node).getId();
@@ -130,11 +130,16 @@ final class PlacementOperations {
                 return Operation.of(() ->
                         left == 0 ? Operation.done() : Operation.waiting(left + " replicas are still on " + name));
             }
+            if (begun) {
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "node \"" + name + "\" is no longer being drained",
+                        "It was undrained meanwhile, or came back with an empty disk.");
+            }
             if (left > 0) {
                 requireOthers(node, NodeRole.TABLET, term.settings().tabletReplicas());
                 requireOthers(node, NodeRole.SAMPLE, 1);
             }
-            return setDraining(nodeId, true).thenCompose(_ -> drain(name));
+            return setDraining(nodeId, true).thenCompose(_ -> drain(name, true));
         });
     }
 
