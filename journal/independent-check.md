@@ -151,7 +151,8 @@ servers and two emptied disks. `check` passed its 780,047 writes and 3,765 water
 
 On `ae2a7b0`, three clusters shared ten cores, at a load average of up to 100, with their folders in memory. The test's only change was its range of ports.
 Seed 501 waited 150 s for a move to begin, of the 180 s that the test allows. The logs show a drain just before a kill and no move after it, so
-the operator's `undrain_node` had probably failed, leaving no server to move to. A run of several rounds could time out that way with no fault in the product.
+the operator's `undrain_node` had probably failed, leaving no server to move to. The test now repeats an undrain until it holds (`5c6fb49`). Staging that
+showed a fault: a `drain_node` that was still waiting set its drain again at each poll, and so undid another session's undrain. It now fails instead.
 
 ## What a review of the last changes found
 
@@ -162,10 +163,10 @@ refreshes. It staged what it found, and the authors made the fixes, which it the
 | --- | --- | --- |
 | `442d11d` | **A lost write.** A witness stores a life that is still joining, goes back to an old disk, and rejoins. That life's report did not name it, so the witness later vouched for an older copy beside an emptied disk. Found on paper; a directed test diverged. | `78bfda9`, with that test in `NumberedLivesTest`. |
 | `5eee902` | The statements of a batch that had timed out behind a stuck tablet were all sent later. | `7a851e5`, with a test. |
-| `5eee902` | A failure to answer a statement that had matched no row could say that nothing was written, when the next one was. On paper only. | `7a851e5`, without a test. |
+| `5eee902` | A failure to answer a statement that had matched no row could say that nothing was written, when the next one was. On paper only. | `7a851e5`, tested in `BatchesTest`. |
 | `5eee902` | Two promises were too strong. A later call can write a key before `writeInOrder` does. After `40003`, statements that a driver calls aborted may have been applied. | The docs now say so. |
 | `88b1221` | A made-up timestamp, given to the Java client's `commitAfter`, moved a real cluster's clock by 50 minutes for good. | `bddfe61` removes the method. |
-| `8eab72c` | After forced controllers had gone back in time, a late heartbeat could keep a living node out. On paper only. | `bddfe61`, without a test. |
+| `8eab72c` | After forced controllers had gone back in time, a late heartbeat could keep a living node out. On paper only. | `bddfe61`, tested in `ControllersTest`. |
 
 It found no fault in the rule that a learner needs the leader's log, nor in the pipelining of writes to one key. The changed fault tests
 and judges are as strict as before, with the same limits, timing, workloads and seeds.
