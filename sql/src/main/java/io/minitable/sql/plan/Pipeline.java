@@ -83,6 +83,11 @@ record Pipeline(Scan scan, Table.Stored table, List<Scalar> conditions, Map<Vari
         return KeySelection.of(table.schema(), scan.columns(), conditions);
     }
 
+    /** For rows that are known to lie in the ranges of its {@link #keys}. */
+    Pipeline withinKeys() {
+        return new Pipeline(scan, table, keys().residual(), definitions);
+    }
+
     /** Whether rows that come in key order, or in its reverse, are sorted this way already. */
     boolean isKeyOrder(List<SortKey> order, boolean descending) {
         List<Variable> key =

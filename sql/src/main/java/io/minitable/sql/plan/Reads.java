@@ -137,19 +137,19 @@ final class Reads {
 
     private Relation.Raw partial(
             Pipeline pipeline, PartialQuery.Builder query, List<Variable> columns, Read.Enough enough) {
-        SplitTimeWindow split = SplitTimeWindow.of(pipeline);
+        Rate rate = origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.rate() : null;
+        boolean readsOnlyRanges = rate == null && pipeline.keys().ranges().size() <= MAX_TABLET_RANGES;
+        SplitTimeWindow split = SplitTimeWindow.of(readsOnlyRanges ? pipeline.withinKeys() : pipeline);
         split.window().ifPresent(query::setWindow);
         Scalar filter = Scalars.and(split.others());
         if (!split.others().isEmpty()) {
             query.setFilter(pipeline.sql(filter)).setVolatileExpressions(!Trees.isMovable(filter));
         }
-        Rate rate = origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.rate() : null;
         // A shard's keys are part of the query's shape, so they must not move with the window.
         KeySelection keys = rate == null || !query.getAggregated()
                 ? pipeline.keys()
                 : KeySelection.of(pipeline.table().schema(), pipeline.scan().columns(), split.others());
-        List<KeyRange> ranges =
-                rate == null && keys.ranges().size() <= MAX_TABLET_RANGES ? keys.ranges() : List.of(keys.span());
+        List<KeyRange> ranges = readsOnlyRanges ? keys.ranges() : List.of(keys.span());
         boolean isOneShard = rate != null && sharding.isOneShard(pipeline.table(), keys.span());
         return add(
                 new Read.Partial(nextName(), pipeline.table(), rate, ranges, query.build(), enough, isOneShard, null),
