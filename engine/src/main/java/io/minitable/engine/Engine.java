@@ -31,6 +31,7 @@ public final class Engine implements AutoCloseable {
     private final DuckDBConnection root;
     private final Path directory;
     private final ScheduledThreadPoolExecutor timer;
+    private final KeptPlans plans = new KeptPlans(this);
 
     private Engine(DuckDBConnection root, Path directory) {
         this.root = root;
@@ -180,10 +181,15 @@ public final class Engine implements AutoCloseable {
         }
     }
 
+    public KeptPlans plans() {
+        return plans;
+    }
+
     /** The instance lives on until its last session is closed. */
     @Override
     public void close() {
         timer.shutdownNow();
+        plans.close();
         try {
             root.close();
         } catch (SQLException e) {

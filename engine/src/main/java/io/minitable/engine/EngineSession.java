@@ -5,6 +5,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.RowBatch;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public final class EngineSession implements AutoCloseable {
     private final Interrupter interrupter;
     private final Set<String> relations = new HashSet<>();
     private boolean inTransaction;
+    private @Nullable PreparedStatement prepared;
 
     /** A call into the driver. */
     interface Call<T extends @Nullable Object> {
@@ -59,12 +61,18 @@ public final class EngineSession implements AutoCloseable {
      * transaction.
      */
     public ResultCursor query(String sql) {
+        return query(sql, List.of(), () -> open(sql));
+    }
+
+    private ResultCursor query(String sql, List<@Nullable Object> parameters, Call<ResultCursor> opener) {
         return call(() -> {
             try {
-                return open(sql);
+                return opener.run();
             } catch (SQLException e) {
                 rollBack();
-                throw String.valueOf(e.getMessage()).endsWith("Invalid result set") ? recoverFailure(sql) : e;
+                throw String.valueOf(e.getMessage()).endsWith("Invalid result set")
+                        ? recoverFailure(sql, parameters)
+                        : e;
             }
         });
     }
@@ -83,9 +91,10 @@ public final class EngineSession implements AutoCloseable {
      * The driver drops the message of a streamed query that fails before its first rows. Its other interface keeps that
      * message, but is of no use otherwise, because it takes any later failure for the end of the rows.
      */
-    private SQLException recoverFailure(String sql) {
+    private SQLException recoverFailure(String sql, List<@Nullable Object> parameters) {
         interrupter.throwIfStopped();
         try (var statement = connection.prepare(sql)) {
+            bind(statement, parameters);
             statement.query().close();
         } catch (SQLException cause) {
             return cause;
@@ -95,12 +104,34 @@ public final class EngineSession implements AutoCloseable {
 
     private ResultCursor open(String sql) throws SQLException {
         Statement statement = connection.createStatement();
-        return new ResultCursor(this, statement, statement.executeQuery(sql));
+        return new ResultCursor(this, statement.executeQuery(sql), statement::close);
+    }
+
+    private static void bind(PreparedStatement statement, List<@Nullable Object> parameters) throws SQLException {
+        for (int i = 0; i < parameters.size(); i++) {
+            statement.setObject(i + 1, parameters.get(i));
+        }
     }
 
     /** All the rows of a query whose result is known to be small. */
     public List<@Nullable Object[]> queryAll(String sql) {
-        try (ResultCursor cursor = query(sql)) {
+        return allOf(query(sql));
+    }
+
+    /** As {@link #queryAll}, but the plan is kept. So a session must be given the same SQL each time. */
+    List<@Nullable Object[]> queryAllPrepared(String sql, List<@Nullable Object> parameters) {
+        return allOf(query(sql, parameters, () -> {
+            if (prepared == null) {
+                prepared = connection.prepareStatement(sql);
+            }
+            bind(prepared, parameters);
+            ResultSet results = prepared.executeQuery();
+            return new ResultCursor(this, results, results::close);
+        }));
+    }
+
+    private static List<@Nullable Object[]> allOf(ResultCursor cursor) {
+        try (cursor) {
             List<@Nullable Object[]> rows = new ArrayList<>();
             for (var row = cursor.next(); row != null; row = cursor.next()) {
                 rows.add(row);

@@ -66,6 +66,14 @@ final class JavaValues {
         };
     }
 
+    static boolean isInfinite(CellType cell, Object raw) {
+        return switch (cell) {
+            case DATE -> Math.abs((int) raw) == INFINITE_DAYS;
+            case TIMESTAMP, TIMESTAMPTZ -> Math.abs((long) raw) == INFINITE_MICROS;
+            default -> false;
+        };
+    }
+
     private static LocalDate date(int days) {
         if (Math.abs(days) == INFINITE_DAYS) {
             return days > 0 ? LocalDate.MAX : LocalDate.MIN;

@@ -4,7 +4,6 @@ import io.minitable.protocol.RowBatch;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +11,20 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a query, read as Java values or as batches for another engine. */
 public final class ResultCursor implements AutoCloseable {
     private final EngineSession session;
-    private final Statement statement;
+    private final Release release;
     private final ResultSet results;
     private final List<String> types;
     private final CellType[] cells;
     private boolean exhausted;
 
-    ResultCursor(EngineSession session, Statement statement, ResultSet results) throws SQLException {
+    /** Frees the results, and their statement unless that is to run again. */
+    interface Release {
+        void run() throws SQLException;
+    }
+
+    ResultCursor(EngineSession session, ResultSet results, Release release) throws SQLException {
         this.session = session;
-        this.statement = statement;
+        this.release = release;
         this.results = results;
         this.types = typesOf(results.getMetaData());
         this.cells = CellType.of(types);
@@ -89,7 +93,7 @@ public final class ResultCursor implements AutoCloseable {
     @Override
     public void close() {
         try {
-            statement.close();
+            release.run();
         } catch (SQLException e) {
             throw EngineErrors.translate(e);
         }

@@ -12,6 +12,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TimeZone;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,6 +83,25 @@ class RowBatchesTest {
                         .as(copy)
                         .isEmpty();
             }
+            for (Object[] row : from.queryAll(original)) {
+                assertSurvivesAsParameters(from.describe(original), row);
+            }
+        }
+    }
+
+    private static void assertSurvivesAsParameters(List<String> types, Object[] row) {
+        Optional<LoneRow> lone = LoneRow.of(RowBatches.of(types, List.<Object[]>of(row)));
+        if (lone.isEmpty()) {
+            assertThat(types.getFirst() + " " + row[0]).containsPattern("TIME ZONE|[+-]999999999-");
+            return;
+        }
+        try (var plan =
+                engine.plans().borrow("SELECT v, typeof(v) FROM " + lone.get().relation() + " AS t(v)")) {
+            assertThat(plan.run(lone.get()).getFirst())
+                    .usingRecursiveComparison()
+                    .withEqualsForType(Float::equals, Float.class)
+                    .withEqualsForType(Double::equals, Double.class)
+                    .isEqualTo(new Object[] {row[0], types.getFirst()});
         }
     }
 

@@ -128,6 +128,17 @@ class SameAsPostgresTest {
                 .isEmpty();
     }
 
+    /** The gateway computes these, and all the rows of one list share a plan. */
+    @Test
+    void expressionsHaveTheSameValuesInARowThatIsReadByKey() throws IOException, SQLException {
+        List<String> queries = lines("expressions").stream()
+                .flatMap(list -> IntStream.rangeClosed(1, 6)
+                        .mapToObj(id -> "select " + list + " from mixed m where m.id = " + id))
+                .toList();
+        assertThat(ask(Reading.SOURCE, queries).flatMap(outcome -> outcome.difference().stream()))
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource
     void randomQueriesGiveTheSameAnswers(Reading reading) throws SQLException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.acceptance.TestCluster;
 import java.io.StringWriter;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -55,7 +56,7 @@ class WritesTest {
         assertThat(sql.rows("SELECT * FROM w_errors ORDER BY id")).isEqualTo("1|x 2|x 3|x 4|x 5|x");
     }
 
-    /** One row reaches DuckDB as literals, and several as a table. */
+    /** One row reaches DuckDB as parameters, and several as a table. */
     @Test
     void aFunctionSeesTheSameValuesInOneRowAsInSeveral() throws SQLException {
         sql.run("""
@@ -82,6 +83,38 @@ class WritesTest {
         sql.refuses("22012", "UPDATE w_lone SET b = abs(1 / b) WHERE id = 1");
         assertThat(sql.rows("UPDATE w_lone SET seen = left(gen_random_uuid()::text, 0) WHERE id = 1 RETURNING id"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void aStatementOnOneRowFollowsItsSessionAndItsTableWhenItIsRepeated() throws SQLException {
+        sql.run("CREATE TABLE w_again (id integer PRIMARY KEY, v timestamptz, seen text)");
+        sql.run("INSERT INTO w_again VALUES (1, '2025-01-01 23:00Z')");
+        String update = "UPDATE w_again SET seen = left(v::text, 10) WHERE id = 1 RETURNING seen";
+        String query = "SELECT left(v::text, 10), upper(current_user), * FROM w_again WHERE id = 1";
+        sql.run("SET timezone = 'UTC'");
+        assertThat(sql.rows(update)).isEqualTo("2025-01-01");
+        assertThat(sql.rows(query)).startsWith("2025-01-01|MINITABLE|");
+
+        sql.run("SET timezone = 'Asia/Tokyo'");
+        assertThat(sql.rows(update)).isEqualTo("2025-01-02");
+        sql.run("ALTER TABLE w_again ADD COLUMN added integer DEFAULT 7");
+        assertThat(sql.rows(query)).startsWith("2025-01-02|").endsWith("|7");
+
+        sql.run("CREATE ROLE w_again_reader LOGIN");
+        String url = "jdbc:postgresql://127.0.0.1:" + TestCluster.shared().sqlPort() + "/minitable";
+        try (Sql reader = new Sql(DriverManager.getConnection(url, "w_again_reader", ""))) {
+            assertThat(reader.rows(query)).contains("|W_AGAIN_READER|");
+            reader.refuses("42501", update);
+        }
+        sql.run("DROP ROLE w_again_reader");
+
+        sql.run("TRUNCATE w_again");
+        assertThat(sql.rows(query) + sql.rows(update)).isEmpty();
+        sql.run("DROP TABLE w_again");
+        sql.refuses("42P01", query);
+        sql.run("CREATE TABLE w_again (id integer PRIMARY KEY, v bigint, seen text)");
+        sql.run("INSERT INTO w_again VALUES (1, 123456789012)");
+        assertThat(sql.rows(update)).isEqualTo("1234567890");
     }
 
     @Test

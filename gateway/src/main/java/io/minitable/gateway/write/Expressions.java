@@ -9,7 +9,6 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
-import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -17,7 +16,7 @@ import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a write's expressions over rows that the gateway holds. */
@@ -42,20 +41,18 @@ final class Expressions {
             }
             return results;
         }
-        Relation held = rows.size() == 1
-                ? asLiterals(inputs, rows.getFirst(), Trees.append(outputs, condition))
-                : new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
-        return select(context, write, held, condition, outputs).toList();
-    }
-
-    /** The values that the expressions read. Making and filling a table for one row takes longer than the query. */
-    private static Relation asLiterals(List<Scalar.Variable> inputs, @Nullable Object[] row, List<Scalar> expressions) {
-        Set<Scalar.Variable> read = Trees.variables(expressions);
-        List<Scalar.Variable> columns = inputs.stream().filter(read::contains).toList();
-        List<Scalar> values = columns.stream()
-                .<Scalar>map(column -> new Scalar.Constant(row[inputs.indexOf(column)], column.type()))
-                .toList();
-        return new Relation.Values(columns, List.of(values));
+        Relation held = new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
+        // Constants stay here. They differ from one statement to the next, and no plan could be used twice.
+        Predicate<Scalar> isKnown = output -> output instanceof Scalar.Constant && interpreter.supports(output);
+        List<Scalar> unknown = outputs.stream().filter(isKnown.negate()).toList();
+        return Rows.map(select(context, write, held, condition, unknown).toList(), computed -> {
+            @Nullable Object[] values = new @Nullable Object[outputs.size()];
+            for (int i = 0, next = 0; i < values.length; i++) {
+                values[i] =
+                        isKnown.test(outputs.get(i)) ? ((Scalar.Constant) outputs.get(i)).value() : computed[next++];
+            }
+            return values;
+        });
     }
 
     static Rows select(

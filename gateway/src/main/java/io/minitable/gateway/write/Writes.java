@@ -107,8 +107,10 @@ public final class Writes {
     }
 
     private long change(Scalar condition, List<BoundWrite.Assignment> assignments) {
-        RowChanges fromRows = new RowChanges(context, write, condition, assignments, List.of());
         KeySelection picked = keysOf(condition);
+        // A row that was read by its key need not be tested for that key.
+        Scalar untested = picked.isPoints() ? Scalars.and(picked.residual()) : condition;
+        RowChanges fromRows = new RowChanges(context, write, untested, assignments, List.of());
         try (Spool changes = new Spool(context.services().spools())) {
             if (!picked.isPoints()) {
                 fromRows.scan(changes::add);

@@ -4,6 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
+import io.minitable.engine.LoneRow;
 import io.minitable.engine.ResultCursor;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
@@ -14,9 +15,11 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,7 @@ final class Execution implements AutoCloseable {
         this.whenClosed = whenClosed;
     }
 
+    /** Whether the rows are computed by the engine as they are read. */
     boolean usesEngine() {
         return session != null;
     }
@@ -54,8 +58,14 @@ final class Execution implements AutoCloseable {
 
     /** Starts the final query over the feeds. Its values are still in the engine's forms. */
     Rows start(Relation finalQuery) {
-        if (DirectQuery.canRun(finalQuery) && (!DirectQuery.holdsRows(finalQuery) || areFeedsSmall())) {
+        if (DirectQuery.canRun(finalQuery)
+                && (!DirectQuery.holdsRows(finalQuery)
+                        || readAhead(MAX_DIRECT_ROWS).isPresent())) {
             return new DirectQuery(feeds).run(finalQuery);
+        }
+        Optional<LoneRow> row = feeds.size() == 1 && LoneRowQuery.canRun(finalQuery) ? loneRow() : Optional.empty();
+        if (row.isPresent()) {
+            return inEngine(() -> LoneRowQuery.run(finalQuery, row.get(), engine.plans(), cancellation));
         }
         EngineSession opened = engine.session();
         session = opened;
@@ -77,19 +87,29 @@ final class Execution implements AutoCloseable {
         }
     }
 
-    /** Reads ahead to find out. What it has read is fed again. */
-    private boolean areFeedsSmall() {
+    private Optional<LoneRow> loneRow() {
+        return readAhead(1).stream()
+                .flatMap(List::stream)
+                .filter(chunk -> chunk.rowCount() > 0)
+                .findAny()
+                .flatMap(chunk -> LoneRow.of(encoded(chunk)));
+    }
+
+    /** All the chunks of the feeds, unless they have more rows than this. What it has read is fed again. */
+    private Optional<List<Feed.Chunk>> readAhead(int maxRows) {
+        List<Feed.Chunk> all = new ArrayList<>();
         long rows = 0;
         for (Map.Entry<String, Feed> entry : feeds.entrySet()) {
             Feed feed = entry.getValue();
             Queue<Feed.Chunk> ahead = new ArrayDeque<>();
-            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = rows <= MAX_DIRECT_ROWS ? feed.next() : null) {
+            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = rows <= maxRows ? feed.next() : null) {
                 ahead.add(chunk);
                 rows += chunk.rowCount();
             }
+            all.addAll(ahead);
             entry.setValue(feed.after(ahead));
         }
-        return rows <= MAX_DIRECT_ROWS;
+        return rows <= maxRows ? Optional.of(all) : Optional.empty();
     }
 
     private void load(EngineSession target, String name, Feed feed) {

@@ -60,7 +60,8 @@ public final class Allowance {
         return !(replacement instanceof Constant(String text, var _) && text.length() <= 1);
     }
 
-    private static boolean builds(Call call) {
+    /** Whether the call can give a value far larger than its arguments. */
+    public static boolean builds(Call call) {
         return switch (call.name()) {
             case "repeat", "lpad", "rpad", "generate_series", ArrayFunctions.CALENDAR_SERIES -> true;
             case "replace", "regexp_replace" -> lengthens(call.arguments().get(2));
