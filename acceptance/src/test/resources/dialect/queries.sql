@@ -254,3 +254,6 @@ select date_trunc('day', g) d, sum(count(*)) over (order by date_trunc('day', g)
 select d, count(*) over (order by d range between '1 day' following and '1 week 2 hours' following) from (select generate_series(timestamptz '2024-03-01', '2024-12-01', '1 day') d union all select null) t order by 1
 select g from generate_series(timestamptz '2024-03-09 02:30', '2024-03-13', '1 day') g union all select generate_series(timestamptz '2024-11-03 01:30-04', '2024-11-06', '1 day') order by 1
 select g, n from generate_series(timestamptz '2024-12-31', '2023-04-03', '-1 month -1 day') with ordinality t(g, n) order by n
+select g, g + make_interval(months => 1, days => -30 * n), g + make_interval(months => n, days => 1) from generate_series(timestamptz '2024-02-09 02:30', '2024-02-12', '1 day') g, generate_series(0, 1) n order by g, n
+select g from (values (5 * interval '1 hour'), (interval '1 day 90 minutes'), (null)) v(step), generate_series(timestamptz '2024-11-01', '2024-11-06', step) g order by 1
+select to_timestamp(to_char(placed, 'YYYY-MM-DD HH:MI'), 'YYYY-MM-DD HH:MI') from sales order by id limit 100

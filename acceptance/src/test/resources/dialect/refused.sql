@@ -35,3 +35,4 @@ select jsonb_agg(distinct props::jsonb) from hits
 select json_agg(e) from (select null::int) e
 select rank(100) within group (order by ms) from hits
 select * from jsonb_to_record('{"a": 1}') r(a int)
+select regexp_match(t, '.((c+.+))??c??$') from mixed

@@ -28,10 +28,13 @@ public enum JavaFunction {
     /** Microseconds since 1970 on this server's clock. */
     CLOCK(_ -> Long.toString(Micros.of(Instant.now()))),
 
-    /** A {@link CalendarSeries}, from its start, its stop, the months and days of its step, and its zone. */
-    CALENDAR_SERIES(
-            given -> new CalendarSeries(ZoneId.of(given[4]), Integer.parseInt(given[2]), Integer.parseInt(given[3]))
-                    .between(Long.parseLong(given[0]), Long.parseLong(given[1]))),
+    /** A {@link CalendarSeries}: its four components, and then the three arguments of its method. */
+    CALENDAR_SERIES(given -> new CalendarSeries(
+                    ZoneId.of(given[0]),
+                    Integer.parseInt(given[1]),
+                    Integer.parseInt(given[2]),
+                    Long.parseLong(given[3]))
+            .between(Long.parseLong(given[4]), Long.parseLong(given[5]), Long.parseLong(given[6]))),
 
     /** The digits of a {@linkplain Recipes recipe}. */
     NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),

@@ -46,7 +46,7 @@ final class ScalarPrinter {
             case Constant constant -> Literals.of(constant);
             case Parameter parameter -> throw new IllegalStateException("$" + parameter.number() + " has no value");
             case Call call ->
-                Builtins.sql(new Invocation(call.name(), GuardDivisions.argumentsOf(call), call.type(), this::print));
+                Builtins.sql(new Invocation(call.name(), GuardFailures.argumentsOf(call), call.type(), this::print));
             case Cast cast -> Casts.sql(print(cast.value()), cast.value().type(), cast.type());
             case Raw raw ->
                 "("

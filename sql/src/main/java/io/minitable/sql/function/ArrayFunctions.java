@@ -1,13 +1,11 @@
 package io.minitable.sql.function;
 
 import io.minitable.engine.function.JavaFunction;
-import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -173,10 +171,14 @@ public final class ArrayFunctions {
                 "generate_series(timestamptz, timestamptz, interval) timestamptz", ArrayFunctions::instantSeries);
     }
 
-    private static String series(Invocation call, String span, String step, String list) {
+    private static long maxRows(Invocation call) {
         boolean perRow =
                 call.arguments().stream().anyMatch(argument -> Scalars.contains(argument, Variable.class::isInstance));
-        long limit = Allowance.of(call, perRow ? MAX_SERIES_ROWS_FOR_EACH_ROW : MAX_SERIES_ROWS);
+        return Allowance.of(call, perRow ? MAX_SERIES_ROWS_FOR_EACH_ROW : MAX_SERIES_ROWS);
+    }
+
+    private static String series(Invocation call, String span, String step, String list) {
+        long limit = maxRows(call);
         return call.fill("CASE WHEN " + step + " = 0 THEN " + Template.error("22023", "step size cannot equal zero")
                 + " WHEN \"/\"(" + span + ", " + step + ") > " + limit + " THEN "
                 + Template.error("54000", "generate_series would make more than " + limit + " rows")
@@ -194,15 +196,15 @@ public final class ArrayFunctions {
     /** Steps of days and months follow the local clock, and shorter steps follow elapsed time. */
     private static Scalar instantSeries(Typing typing, List<Scalar> arguments) {
         Scalar step = arguments.getLast();
-        ZoneId zone = typing.zone();
-        boolean followsClock = typing.dependsOnClockChanges(step);
-        if (followsClock && step instanceof Constant(Interval parts, var _) && parts.micros() == 0) {
-            return typing.call(CALENDAR_SERIES, arguments.get(0), arguments.get(1), step, Constant.text(zone.getId()));
-        } else if (!followsClock && step instanceof Constant && !Zones.isFixed(zone)) {
-            zone = ZoneOffset.UTC;
-        } else if (!Zones.isFixed(zone) && !Scalars.contains(step, Scalar.Parameter.class::isInstance)) {
-            throw Errors.unsupported("generate_series with a computed or mixed step in a time zone with summer time");
+        if (typing.dependsOnClockChanges(step)) {
+            return typing.call(
+                    CALENDAR_SERIES,
+                    arguments.get(0),
+                    arguments.get(1),
+                    step,
+                    Constant.text(typing.zone().getId()));
         }
+        ZoneId zone = Zones.isFixed(typing.zone()) ? typing.zone() : ZoneOffset.UTC;
         return Zones.toInstant(
                 typing.call(
                         "generate_series",
@@ -213,11 +215,18 @@ public final class ArrayFunctions {
     }
 
     private static String calendarSeries(Invocation call) {
-        Interval step = (Interval) call.constant(2);
-        String micros = JavaFunction.CALENDAR_SERIES.sql(
-                "CAST(epoch_us({0}) AS VARCHAR)",
-                "CAST(epoch_us({1}) AS VARCHAR)", "'" + step.months() + "'", "'" + step.days() + "'", "{3}");
-        return timeSeries(call, "list_transform(CAST(" + micros + " AS BIGINT[]), lambda item: make_timestamp(item))");
+        String instants = JavaFunction.CALENDAR_SERIES.sql(Stream.of(
+                        "{3}",
+                        TimeFunctions.MONTHS.replace("{0}", "{2}"),
+                        "day({2})",
+                        "epoch_us({2} - date_trunc('day', {2}))",
+                        "epoch_us({0})",
+                        "epoch_us({1})",
+                        Long.toString(maxRows(call)))
+                .map(argument -> Literals.cast(argument, SqlType.TEXT))
+                .toArray(String[]::new));
+        return timeSeries(
+                call, "list_transform(CAST(" + instants + " AS BIGINT[]), lambda item: make_timestamp(item))");
     }
 
     private static String timeSeries(Invocation call, String list) {

@@ -138,10 +138,14 @@ final class TimeFunctions {
     }
 
     private static Scalar shiftByComputed(Typing typing, String operator, Scalar instant, Scalar span) {
+        Scalar months = typing.call("date_trunc", Constant.text("month"), span);
         Scalar calendar = typing.call("date_trunc", Constant.text("day"), span);
         Scalar zero = new Constant(new Interval(0, 0, 0), SqlType.INTERVAL);
-        Scalar result = typing.call(
-                "case", typing.call("=", calendar, zero), instant, moved(operator, instant, calendar, typing.zone()));
+        Scalar result = instant;
+        for (Scalar part : List.of(months, typing.call("-", calendar, months))) {
+            result = typing.call(
+                    "case", typing.call("=", part, zero), result, moved(operator, result, part, typing.zone()));
+        }
         return moved(operator, result, typing.call("-", span, calendar), ZoneOffset.UTC);
     }
 

@@ -148,6 +148,10 @@ final class TimeLayout {
     /** PostgreSQL ignores what follows the last field, which is how a date is read from a timestamp's text. */
     private static String read(Invocation call) {
         String codes = readingCodes(call.text(1));
+        if (codes.contains("%I") && !codes.contains("%p")) {
+            // With no AM or PM, PostgreSQL's hour 12 is midnight, and DuckDB's is noon.
+            return call.fill("strptime({0} || ' AM', " + Template.text(codes + " %p") + ")");
+        }
         String text =
                 codes.matches("%[Ymd]([-/.]%[Ymd])+") ? "regexp_replace({0}, '^([-/.0-9]+[0-9])[ T].*', '\\1')" : "{0}";
         return call.fill("strptime(" + text + ", " + Template.text(codes) + ")");

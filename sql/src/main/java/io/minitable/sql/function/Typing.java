@@ -61,11 +61,11 @@ public final class Typing {
         return session.timeZone();
     }
 
-    /** Whether the value is an interval with months or days, whose length varies in the session's time zone. */
+    /** Whether the value may be an interval with months or days, whose length varies in the session's time zone. */
     public boolean dependsOnClockChanges(Scalar value) {
-        return value instanceof Constant(Interval span, var _)
-                && (span.months() != 0 || span.days() != 0)
-                && !Zones.isFixed(zone());
+        return value.type().is(PgType.INTERVAL)
+                && !Zones.isFixed(zone())
+                && !(value instanceof Constant(Interval span, var _) && span.months() == 0 && span.days() == 0);
     }
 
     public static List<PgType> kinds(List<? extends Scalar> scalars) {

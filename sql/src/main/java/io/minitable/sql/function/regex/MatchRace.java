@@ -62,6 +62,7 @@ final class MatchRace {
                     run.removeLast();
                     boolean last = sequence.stream().skip(index + 1).allMatch(after -> ENDS.contains(after.token()));
                     if (piece.isUnclearWhenEmpty()
+                            || piece.isLazyAroundGreedy()
                             || !endsAlike(RegexShape.of(run))
                             || !(last || endsAlike(RegexShape.of(List.of(piece))))
                             || !partsAgree(piece.group())) {

@@ -40,6 +40,11 @@ public record RegexShape(List<List<Piece>> alternatives) {
             return least == 0 && captures() && group.canBeEmpty() && greeds().anyMatch(Greed.SHORTEST::equals);
         }
 
+        /** PostgreSQL gives such a group the shortest text that fits, where RE2 lets its greedy parts decide. */
+        boolean isLazyAroundGreedy() {
+            return quantifier == Greed.SHORTEST && greeds().anyMatch(Greed.LONGEST::equals);
+        }
+
         /** The preferences of this piece and of all inside it. */
         Stream<Greed> greeds() {
             return Stream.concat(Stream.of(greed()), group.pieces().flatMap(Piece::greeds))

@@ -1,32 +1,39 @@
 package io.minitable.sql.emit;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps a division from the rows that an earlier test of its divisor has decided. PostgreSQL stops at that test, while
+ * Keeps a division, a logarithm, a root or a cast of text from the rows that an earlier test of its operand has decided.
+ * PostgreSQL stops at that test, while
  * DuckDB evaluates the operands of {@code AND} and {@code OR} in any order, or all of them.
  *
  * <pre>
  * n &gt; 0 AND x / n &gt; 5  →  n &gt; 0 AND CASE WHEN n &gt; 0 IS FALSE THEN false ELSE x / n &gt; 5 END
  * </pre>
  */
-final class GuardDivisions {
-    /** Each division repeats its tests, so a long chain would grow with its square. */
+final class GuardFailures {
+    /** Each guard repeats its tests, so a long chain would grow with its square. */
     private static final int MAX_TESTS = 4;
+
+    /** Functions that fail for some values of their last argument. */
+    private static final Set<String> PARTIAL = Set.of("/", "%", "ln", "log", "sqrt");
 
     private record Test(Scalar condition, Set<Variable> variables) {}
 
-    private GuardDivisions() {}
+    private GuardFailures() {}
 
     /** The arguments to print for the call. */
     static List<Scalar> argumentsOf(Call call) {
@@ -36,16 +43,18 @@ final class GuardDivisions {
         List<Test> earlier = new ArrayList<>();
         List<Scalar> guarded = new ArrayList<>();
         for (Scalar operand : call.arguments()) {
-            Set<Variable> divisors = new HashSet<>();
-            collectDivisors(operand, divisors);
-            if (divisors.isEmpty()) {
+            Set<Variable> atRisk = new HashSet<>();
+            collectAtRisk(operand, atRisk);
+            if (atRisk.isEmpty()) {
                 guarded.add(operand);
                 if (Trees.isMovable(operand)) {
                     earlier.add(new Test(operand, Trees.variables(operand)));
                 }
+            } else if (mayBeJoinKey(operand)) {
+                guarded.add(operand);
             } else {
                 List<Test> tests = earlier.stream()
-                        .filter(test -> divisors.containsAll(test.variables))
+                        .filter(test -> atRisk.containsAll(test.variables))
                         .limit(MAX_TESTS)
                         .toList();
                 guarded.add(unlessDecided(operand, tests, call.name().equals("or")));
@@ -54,12 +63,23 @@ final class GuardDivisions {
         return guarded;
     }
 
-    private static void collectDivisors(Scalar scalar, Set<Variable> variables) {
-        if (scalar instanceof Call call
-                && (call.name().equals("/") || call.name().equals("%"))) {
-            variables.addAll(Trees.variables(call.arguments().getLast()));
+    /** Adds the variables for some of whose values the expression fails. */
+    private static void collectAtRisk(Scalar scalar, Set<Variable> variables) {
+        if ((scalar instanceof Call call && PARTIAL.contains(call.name()))
+                || (scalar instanceof Cast cast
+                        && cast.value().type().is(PgType.TEXT)
+                        && Numbers.isNumber(cast.type()))) {
+            variables.addAll(Trees.variables(scalar.children().getLast()));
         }
-        scalar.children().forEach(child -> collectDivisors(child, variables));
+        scalar.children().forEach(child -> collectAtRisk(child, variables));
+    }
+
+    /** Inside a {@code CASE}, it could not drive a hash join. */
+    private static boolean mayBeJoinKey(Scalar condition) {
+        return condition instanceof Call call
+                && call.name().equals("=")
+                && call.arguments().stream()
+                        .noneMatch(side -> Trees.variables(side).isEmpty());
     }
 
     private static Scalar unlessDecided(Scalar operand, List<Test> tests, boolean decisive) {
