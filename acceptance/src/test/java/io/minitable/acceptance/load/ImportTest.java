@@ -90,6 +90,11 @@ class ImportTest {
                         "\uFEFFsep=;\r\nPages, by title\r\n\r\nURL;Page Title;Score;Seen;\r\n;;;;\r\n"
                                 + "a;\"Café, \"\"two\"\"\nlines \\N\";1.234,5;01.02.2024;\r\n\r\nb;\"\";;;",
                         "--decimal-comma --date-order dmy"),
+                file(
+                        "from a data frame, with its row labels",
+                        "f.csv",
+                        "," + CSV.replace("\na,", "\n0,a,").replace("\nb,", "\n1,b,"),
+                        "--skip-unknown-columns"),
                 argumentSet("UTF-16", "f.csv", CSV.getBytes(UTF_16), ""),
                 argumentSet("Latin-1", "f.csv", CSV.getBytes(ISO_8859_1), "--encoding latin1"),
                 file(
@@ -151,6 +156,7 @@ class ImportTest {
         return Stream.of(
                 file("bad value", "f.csv", CSV + "\nc,t,high,\n", "line 6, column score: invalid input syntax"),
                 file("bad value far down", "f.csv", HEADER + manyRows + "c,t,1,soon\n", "line 20002, column seen"),
+                file("row labels", "f.csv", "," + HEADER + "0,a,t,1,\n", "line 2: value 1 has no name"),
                 file("repeated key", "f.csv", CSV + "a,again,,\n", "line 5: duplicate key"),
                 file("short row", "f.csv", CSV + "c,t\n", "line 5: it has 2 values, but there are 4 columns"),
                 file("open quote", "f.csv", CSV + "c,\"t,1,\nd,t,1,\n", "line 5: a quoted value is not closed"),

@@ -20,6 +20,7 @@ final class DelimitedRows implements RowSource {
     private static final Pattern TOTALS = Pattern.compile("(?i)\\s*((grand )?totals?|sum):?\\s*");
 
     private final boolean keepTotalRow;
+    private final boolean skipUnknownColumns;
     private final TextFile text;
     private final Header header;
     private final List<Integer> positions;
@@ -31,6 +32,7 @@ final class DelimitedRows implements RowSource {
 
     private DelimitedRows(Path file, FileOptions options, Header header, List<Integer> positions) throws IOException {
         this.keepTotalRow = options.keepTotalRow;
+        this.skipUnknownColumns = options.skipUnknownColumns;
         this.header = header;
         this.positions = positions;
         this.text = new TextFile(file, options, header.line());
@@ -102,13 +104,23 @@ final class DelimitedRows implements RowSource {
             if (positions.get(field) != Target.UNKNOWN) {
                 row.put(positions.get(field), Optional.ofNullable(value));
             } else if (!isBlank(value) && header.names().get(field).isBlank()) {
-                throw RowSource.badFile(
-                        place(),
-                        "value " + (field + 1) + " has no name in the header",
-                        "Name it. A name that the table lacks can be left out with --skip-unknown-columns.");
+                skipUnnamed(field);
             }
         }
         return row;
+    }
+
+    /** Data frames save their row labels in a first column with no name. A value past the last name is a stray. */
+    private void skipUnnamed(int field) {
+        boolean isColumn = field < namedFields;
+        if (!isColumn || !skipUnknownColumns) {
+            throw RowSource.badFile(
+                    place(),
+                    "value " + (field + 1) + " has no name in the header",
+                    isColumn
+                            ? "Name its column, or leave it out with --skip-unknown-columns."
+                            : "Name its column. A value that holds the delimiter needs quotes.");
+        }
     }
 
     private static boolean isBlankFrom(CSVRecord record, int firstField) {
