@@ -22,19 +22,41 @@ class PlainProgramTest {
             """;
 
     @Test
+    void theExampleInTheDocsRunsAsItIsPrinted(@TempDir Path folder) throws Exception {
+        TestCluster cluster = TestCluster.shared();
+        String example = Files.readString(TestCluster.ROOT.resolve("docs/java-client.md"))
+                .replaceFirst("(?s).*?```java(.*?)```.*", "$1")
+                .replace("pages", "example_pages");
+        cluster.execute(example.replaceFirst("(?s).*?// (CREATE TABLE[^\n]*).*", "$1"));
+
+        assertThat(run(
+                        folder,
+                        example.replace("main()", "main(String[] addresses)")
+                                .replaceFirst("List.of\\(\"127[^)]*", "List.of(addresses")))
+                .isEqualTo("[com.example/, Example, 648]\n");
+    }
+
+    @Test
     void theClientsJarsAloneAreEnoughAndPrintNothing(@TempDir Path folder) throws Exception {
         TestCluster cluster = TestCluster.shared();
         cluster.execute("CREATE TABLE plain_program (id integer PRIMARY KEY, name text)");
-        Files.writeString(folder.resolve("Plain.java"), SOURCE);
+
+        assertThat(run(folder, SOURCE)).isEqualTo("[1, one]\n");
+    }
+
+    private static String run(Path folder, String source) throws Exception {
+        Files.writeString(folder.resolve("Plain.java"), source);
         Path built = TestCluster.ROOT.resolve("client/target");
-
-        Program program = Program.start(
-                folder,
-                Map.of("CLASSPATH", built + "/*:" + built + "/lib/*"),
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "Plain.java",
-                cluster.local().layout().controllerAddresses().getFirst());
-
-        assertThat(program.awaitExit(0)).isEqualTo("[1, one]\n");
+        return Program.start(
+                        folder,
+                        Map.of("CLASSPATH", built + "/*:" + built + "/lib/*"),
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "Plain.java",
+                        TestCluster.shared()
+                                .local()
+                                .layout()
+                                .controllerAddresses()
+                                .getFirst())
+                .awaitExit(0);
     }
 }
