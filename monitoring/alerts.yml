@@ -43,9 +43,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
       - alert: MinitableDiskFilling
-        expr: predict_linear(minitable_tablet_store_free_bytes[1h], 6 * 3600) < 512 * 1024 * 1024
+        expr: predict_linear(disk_free_bytes{job="minitable"}[1h], 6 * 3600) < 512 * 1024 * 1024
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: At this pace {{ $labels.instance }} will refuse writes within six hours.
-          description: Add tablet servers; the cluster balances by itself.
+          summary: At this pace the disk of {{ $labels.instance }} will be full within six hours.
+          description: Free some space, or add servers of its role; the cluster balances by itself.
+      - alert: MinitableDiskFull
+        expr: disk_free_bytes{job="minitable"} < 512 * 1024 * 1024
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of {{ $labels.instance }} is full.
+          description: Its replicas are about to fall behind, or have. Free some space.

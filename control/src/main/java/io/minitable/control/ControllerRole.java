@@ -24,7 +24,8 @@ import java.util.function.Supplier;
 public final class ControllerRole implements Role {
     private static final List<String> TABLET_STATES =
             List.of("ready", "starting", "moving", "degraded", "unavailable", "sealing");
-    private static final List<String> NODE_STATES = List.of("up", "slow", "draining", "drained", "down", "gone");
+    private static final List<String> NODE_STATES =
+            List.of("up", "slow", "full", "draining", "drained", "down", "gone");
 
     private final Environment environment;
     private final ControlGroup group;

@@ -93,6 +93,7 @@ final class ModelTablets {
         final VirtualProcess process;
         final Set<Long> replicas;
         long latencyMicros = 1_000;
+        boolean diskFull;
         private final ControllerChannel controllers;
         private final long bootId;
         private Set<MessageLite> reported = Set.of();
@@ -210,6 +211,7 @@ final class ModelTablets {
                     .setBootId(bootId)
                     .setFull(wantFull)
                     .setFreeDiskBytes(1L << 40)
+                    .setDiskFull(diskFull)
                     .setCommitLatencyMicros(latencyMicros);
             Set<MessageLite> current = new HashSet<>();
             Predicate<MessageLite> isNews = part -> current.add(part) && (wantFull || !reported.contains(part));

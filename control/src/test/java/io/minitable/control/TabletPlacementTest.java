@@ -192,6 +192,23 @@ class TabletPlacementTest {
     }
 
     @Test
+    void leadersLeaveAFullServerUntilItHasRoom() {
+        cluster.createTable("docs", 20);
+        cluster.runUntil(() -> cluster.listing("t2").getLeaders() > 2);
+        var server = cluster.model.servers.get(cluster.node("t2").process.self().getId());
+
+        server.diskFull = true;
+        cluster.runSeconds(5);
+
+        assertThat(cluster.listing("t2").getState()).isEqualTo("full");
+        assertThat(cluster.listing("t2").getLeaders()).isZero();
+        assertThat(cluster.tablets()).extracting(TabletListing::getDetail).contains("t2 has a full disk");
+
+        server.diskFull = false;
+        cluster.runUntil(() -> cluster.listing("t2").getLeaders() > 2);
+    }
+
+    @Test
     void aTabletWithoutAMajorityWaitsUntilItIsForcedAndThenItsSamplesAreRebuilt() {
         cluster.createTable("docs", 1);
         cluster.await(client.createSample("docs", Rate.parse("1%")));

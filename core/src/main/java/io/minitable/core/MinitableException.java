@@ -1,8 +1,10 @@
 package io.minitable.core;
 
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An error that a user may see: it has a SQLSTATE, names its cause, and may say what to do. */
@@ -36,9 +38,14 @@ public class MinitableException extends RuntimeException {
 
     /** A failure to use a file, which is 53100 if the disk is full. */
     public static MinitableException ofDisk(String action, IOException failure) {
-        boolean isFull = String.valueOf(failure.getMessage()).contains("No space left");
-        return new MinitableException(
-                isFull ? SqlState.DISK_FULL : SqlState.IO_ERROR, action + ": " + failure.getMessage(), null, failure);
+        SqlState state = comesFromFullDisk(failure) ? SqlState.DISK_FULL : SqlState.IO_ERROR;
+        return new MinitableException(state, action + ": " + failure.getMessage(), null, failure);
+    }
+
+    /** Java, RocksDB and DuckDB share no type for this, only the system's words. */
+    public static boolean comesFromFullDisk(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> String.valueOf(cause.getMessage()).contains("No space left"));
     }
 
     public SqlState state() {

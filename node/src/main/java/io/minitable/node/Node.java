@@ -3,6 +3,7 @@ package io.minitable.node;
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -52,7 +53,7 @@ final class Node {
         options.requireFreePorts();
         DataFolder folder = DataFolder.open(
                 options.dataDir(), options.name(), options.address().toString());
-        PrometheusMeterRegistry meters = newMeters();
+        PrometheusMeterRegistry meters = newMeters(folder.path());
         ProcessEnvironment environment =
                 ProcessEnvironment.start(folder.self(), options.settings(), meters, Node::halt);
         environment.listen(options.listenOn(options.address().port()));
@@ -93,7 +94,7 @@ final class Node {
                 environment.loop()));
     }
 
-    private static PrometheusMeterRegistry newMeters() {
+    private static PrometheusMeterRegistry newMeters(Path dataDir) {
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         // Prometheus's own linter rejects these two names.
         meters.config()
@@ -102,11 +103,14 @@ final class Node {
         new JvmMemoryMetrics().bindTo(meters);
         new JvmGcMetrics().bindTo(meters);
         new ProcessorMetrics().bindTo(meters);
+        new DiskSpaceMetrics(dataDir.toFile()).bindTo(meters);
         return meters;
     }
 
     private static void halt(String reason, Throwable cause) {
-        if (MinitableException.from(cause).is(SqlState.CONFIGURATION_ERROR)) {
+        if (MinitableException.comesFromFullDisk(cause)) {
+            LOG.error("Halting: {}, because the disk is full. Free some space, and start the node again", reason);
+        } else if (MinitableException.from(cause).is(SqlState.CONFIGURATION_ERROR)) {
             LOG.error("Halting: {} ({})", reason, cause.getMessage());
         } else {
             LOG.error("Halting: {}", reason, cause);

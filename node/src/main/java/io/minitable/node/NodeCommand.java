@@ -1,5 +1,6 @@
 package io.minitable.node;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.net.Address;
@@ -87,10 +88,23 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Node node = Node.start(options());
+        Node node = start();
         Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "minitable-shutdown"));
         Thread.currentThread().join();
         return 0;
+    }
+
+    private Node start() throws IOException {
+        try {
+            return Node.start(options());
+        } catch (IOException | RuntimeException failure) {
+            if (MinitableException.comesFromFullDisk(failure)) {
+                throw SqlState.DISK_FULL.error(
+                        "the disk of the folder " + dataDir + " is full",
+                        "Free some space, but delete nothing in the folder. Then start the node again.");
+            }
+            throw failure;
+        }
     }
 
     private NodeOptions options() throws IOException {

@@ -9,7 +9,7 @@ import java.util.List;
  * @param lastTerm with {@code lastIndex}, the end of its log: the highest is the best to force
  * @param hasState whether it has a state machine; without one it cannot be forced
  * @param waitingFor the nodes that must report before it may vote again
- * @param caughtUp whether it votes, knows a leader and has applied nearly all that is committed
+ * @param caughtUp whether it votes, knows a leader, has room for entries and has applied nearly all that is committed
  */
 public record ReplicaStatus(
         long term,

@@ -73,6 +73,33 @@ class ReplicatedGroupTest {
     }
 
     @Test
+    void aLeaderWhoseDiskIsFullHandsOver() {
+        TestNode leader = groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        leader.disk.setFreeBytes(1000);
+        groups.await("the full disk to be seen", leader.host::isDiskFull);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(groups.awaitLeader(GROUP)).isNotEqualTo(leader);
+        assertThat(groups.write(GROUP, 1)).isPositive();
+        assertThat(leader.group(GROUP).status().caughtUp()).isFalse();
+
+        leader.disk.setFreeBytes(Long.MAX_VALUE);
+        groups.awaitSettled(GROUP);
+    }
+
+    @Test
+    void aLeaderStaysAndServesReadsWhenEveryDiskFillsUp() {
+        TestNode leader = groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        for (long freeBytes : List.of(200L << 20, 1000L)) {
+            nodes.forEach(node -> node.disk.setFreeBytes(freeBytes));
+            world.runFor(Duration.ofSeconds(3));
+        }
+        assertThat(groups.leader(GROUP)).contains(leader);
+        world.await(leader.group(GROUP).readBarrier());
+    }
+
+    @Test
     void leadershipIsHandedOver() {
         TestNode leader = groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);

@@ -3,6 +3,7 @@ package io.minitable.acceptance.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -177,6 +178,15 @@ class CommandLineTest {
 
         Files.delete(folder.resolve("certs/ca.key"));
         assertThat(run(1, "certs --dir certs")).contains("has no ca.key");
+    }
+
+    @Test
+    void aNodeThatCannotStartOnAFullDiskSaysSo() throws Exception {
+        Path device = Path.of("/dev/full");
+        assumeTrue(Files.exists(device), "this system has no device that is always full");
+        Files.createSymbolicLink(Files.createDirectory(folder.resolve("d")).resolve("node.json.draft"), device);
+
+        assertThat(node("--data-dir d")).startsWith("error: the disk of the folder d is full\nhint: Free some space");
     }
 
     @Test

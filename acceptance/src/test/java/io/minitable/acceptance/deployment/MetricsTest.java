@@ -49,7 +49,7 @@ class MetricsTest {
                 CLUSTER.local().nodes().stream().map(MetricsTest::metricsOf).collect(Collectors.joining());
         String rules = Files.readString(TestCluster.ROOT.resolve("monitoring/alerts.yml"));
 
-        assertThat(Pattern.compile("minitable_\\w+(\\{[^}]*})?")
+        assertThat(Pattern.compile("minitable_\\w+(\\{[^}]*})?|disk_\\w+")
                         .matcher(rules)
                         .results()
                         .map(MatchResult::group))

@@ -17,6 +17,7 @@ import io.minitable.protocol.TabletRoute;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Describes tablets and nodes: routes for clients, and listings for people. */
 final class Listings {
@@ -82,7 +83,7 @@ final class Listings {
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
                 .setState(state(table, entry))
-                .setDetail(String.join("; ", tablets.troubles(tablet)))
+                .setDetail(String.join("; ", troubles(tablet)))
                 .build();
     }
 
@@ -98,8 +99,16 @@ final class Listings {
             return "moving";
         }
         boolean whole = tablet.getVotersCount() >= term.settings().tabletReplicas()
-                && tablets.troubles(tablet).isEmpty();
+                && troubles(tablet).isEmpty();
         return whole ? "ready" : "degraded";
+    }
+
+    /** A full disk is shown to people, but must not hold up the moves that would relieve it. */
+    private List<String> troubles(TabletDescriptor tablet) {
+        Stream<String> full = tablet.getVotersList().stream()
+                .filter(voter -> nodes.isUp(voter.getId()) && nodes.room(voter.getId()) == Server.Room.NONE)
+                .map(voter -> voter.getName() + " has a full disk");
+        return Stream.concat(tablets.troubles(tablet).stream(), full).toList();
     }
 
     CompletableFuture<ListNodesResponse> nodes() {
@@ -131,6 +140,9 @@ final class Listings {
             case UP -> {
                 if (server.draining()) {
                     yield replicas == 0 ? "drained" : "draining";
+                }
+                if (server.room() == Server.Room.NONE) {
+                    yield "full";
                 }
                 yield server.slow() ? "slow" : "up";
             }

@@ -2,6 +2,7 @@ package io.minitable.control.leader;
 
 import io.minitable.control.placement.Server;
 import io.minitable.control.placement.Server.Liveness;
+import io.minitable.control.placement.Server.Room;
 import io.minitable.control.placement.SlowServers;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.SqlState;
@@ -168,17 +169,24 @@ final class NodeTracker {
 
     Server server(NodeRecord record) {
         long id = NodeRegistry.refOf(record).getId();
-        TabletServerReport report = vitals.get(id);
-        boolean full = report != null
-                && (report.getDiskFull()
-                        || report.getFreeDiskBytes() < term.settings().splits().maxBytes());
         return new Server(
                 id,
                 record.getDescription().getHost(),
                 liveness(id),
                 record.getDraining(),
                 slowServers.isSlow(id),
-                full);
+                room(id));
+    }
+
+    Room room(long nodeId) {
+        TabletServerReport report = vitals.get(nodeId);
+        if (report == null) {
+            return Room.AMPLE;
+        }
+        if (report.getDiskFull()) {
+            return Room.NONE;
+        }
+        return report.getFreeDiskBytes() < term.settings().splits().maxBytes() ? Room.SCARCE : Room.AMPLE;
     }
 
     /** The present identities with this role. */

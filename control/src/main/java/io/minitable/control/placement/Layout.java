@@ -95,7 +95,7 @@ public final class Layout {
         Holder holder = holders.get(serverId);
         return holder != null
                 ? holder
-                : new Holder(new Server(serverId, "", Server.Liveness.GONE, false, false, false));
+                : new Holder(new Server(serverId, "", Server.Liveness.GONE, false, false, Server.Room.NONE));
     }
 
     List<Holder> holdersOf(Tablet tablet) {

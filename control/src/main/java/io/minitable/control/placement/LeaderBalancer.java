@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Evens out leadership, and takes it away from slow and draining servers. A leader does the
+ * Evens out leadership, and takes it away from slow, full and draining servers. A leader does the
  * forwarding, and the watermark waits for the slowest one.
  */
 public final class LeaderBalancer {

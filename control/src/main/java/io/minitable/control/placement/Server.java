@@ -6,9 +6,8 @@ package io.minitable.control.placement;
  * @param host servers with the same host fail together
  * @param draining an operator wants every replica off it
  * @param slow it answers much later than the others, so it should not lead
- * @param full its disk has no room for another replica
  */
-public record Server(long id, String host, Liveness liveness, boolean draining, boolean slow, boolean full) {
+public record Server(long id, String host, Liveness liveness, boolean draining, boolean slow, Room room) {
 
     /** What the controllers make of a server's heartbeats. */
     public enum Liveness {
@@ -19,8 +18,17 @@ public record Server(long id, String host, Liveness liveness, boolean draining, 
         GONE
     }
 
+    /** The free space on a server's disk. */
+    public enum Room {
+        AMPLE,
+        /** Too little for another replica. */
+        SCARCE,
+        /** So little that it refuses the writes of the tablets that it leads. */
+        NONE
+    }
+
     public static Server healthy(long id, String host) {
-        return new Server(id, host, Liveness.UP, false, false, false);
+        return new Server(id, host, Liveness.UP, false, false, Room.AMPLE);
     }
 
     public boolean up() {
@@ -28,11 +36,11 @@ public record Server(long id, String host, Liveness liveness, boolean draining, 
     }
 
     public boolean takesReplicas() {
-        return up() && !draining && !full;
+        return up() && !draining && room == Room.AMPLE;
     }
 
     public boolean takesLeaders() {
-        return up() && !draining && !slow;
+        return up() && !draining && !slow && room != Room.NONE;
     }
 
     /** Whether its replicas must go elsewhere. */

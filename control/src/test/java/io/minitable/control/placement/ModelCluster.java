@@ -39,7 +39,7 @@ final class ModelCluster {
 
     void mark(long serverId, Server.Liveness liveness, boolean draining, boolean slow) {
         String host = servers.get(serverId).host();
-        servers.put(serverId, new Server(serverId, host, liveness, draining, slow, false));
+        servers.put(serverId, new Server(serverId, host, liveness, draining, slow, Server.Room.AMPLE));
         tablets.replaceAll((id, tablet) -> with(tablet, tablet.replicas(), tablet.leader()));
     }
 

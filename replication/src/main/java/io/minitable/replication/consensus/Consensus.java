@@ -304,7 +304,14 @@ public final class Consensus {
                                     offer.getFlowControlSequenceNumber());
                 case PreVoteRequest _ when surroundings.ticker().now() < quietUntilTick -> {}
                 case PreVoteRequest _, VoteRequest _ when !isVoter() -> {}
-                default -> sendWhenSynced(find(Model.id(target)), Model.outgoing(message, log, owner.appliedIndex()));
+                default ->
+                    sendWhenSynced(
+                            find(Model.id(target)),
+                            Model.outgoing(
+                                    message,
+                                    log,
+                                    owner.appliedIndex(),
+                                    surroundings.sharedLog().isDiskFull()));
             }
         }
 

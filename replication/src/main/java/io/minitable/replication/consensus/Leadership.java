@@ -86,6 +86,11 @@ public final class Leadership {
         return member.getId() != surroundings.selfId() && follower(member.getId()).matchedIndex == log.lastIndex();
     }
 
+    /** Whether no follower has said that its disk is full. */
+    public boolean followersHaveRoom() {
+        return followers.values().stream().noneMatch(follower -> follower.diskFull);
+    }
+
     /** How far a member lately said that it has applied, or 0. */
     public long appliedIndex(NodeRef member) {
         Follower follower = follower(member.getId());
@@ -175,7 +180,7 @@ public final class Leadership {
                     log.groupId());
             count.run();
             follower.matchedTick = ticker.now();
-
+            follower.diskFull = reply.getDiskFull();
             follower.matchedIndex = progress.matchIndex();
             continueTransfer();
         } else if (!stepBack(progress, reply)) {
@@ -287,5 +292,6 @@ public final class Leadership {
         long flowSequence;
         boolean due;
         boolean unanswered;
+        boolean diskFull;
     }
 }

@@ -131,7 +131,7 @@ final class Model {
     }
 
     /** Any message but an append, which {@link Leadership} makes from the log. */
-    static GroupMessage outgoing(RaftMessage message, GroupLog log, long appliedIndex) {
+    static GroupMessage outgoing(RaftMessage message, GroupLog log, long appliedIndex, boolean diskFull) {
         GroupMessage.Builder out = envelope(log).setTerm(message.getTerm());
         switch (message) {
             case AppendEntriesSuccessResponse reply ->
@@ -140,7 +140,8 @@ final class Model {
                         .setIndex(reply.getLastLogIndex())
                         .setReadSequence(reply.getQuerySequenceNumber())
                         .setFlowSequence(reply.getFlowControlSequenceNumber())
-                        .setAppliedIndex(appliedIndex));
+                        .setAppliedIndex(appliedIndex)
+                        .setDiskFull(diskFull));
             case AppendEntriesFailureResponse reply ->
                 out.setAppendReply(GroupMessage.AppendReply.newBuilder()
                         .setIndex(reply.getExpectedNextIndex() - 1)

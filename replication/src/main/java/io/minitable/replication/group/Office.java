@@ -100,10 +100,12 @@ final class Office<R> {
         }
     }
 
-    /** A leader that cannot apply, for want of state or because its disk hangs, would still keep its followers from electing. */
+    /** A leader that has no state, or whose disk is full or hangs, would still keep its followers from electing. */
     void tick() {
         List<NodeRef> voters = log.committedMembers().getVotersList();
-        if (!applier.hasState()) {
+        // If others are full too, a successor could not commit its first entry, and so would not even serve reads.
+        boolean onlyThisIsFull = surroundings.sharedLog().hasNoRoom() && leadership.followersHaveRoom();
+        if (!applier.hasState() || onlyThisIsFull) {
             voters.forEach(leadership::transferTo);
         } else if (surroundings.sharedLog().isStalled() && log.syncedIndex() < log.lastIndex()) {
             voters.stream().filter(leadership::hasSyncedAll).forEach(leadership::transferTo);

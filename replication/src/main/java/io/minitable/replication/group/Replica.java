@@ -90,6 +90,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     public ReplicaStatus status() {
         boolean caughtUp = leaderId() != 0
                 && applier.hasState()
+                && !surroundings.sharedLog().hasNoRoom()
                 && catchUp.leaderCommitIndex() - appliedIndex() <= surroundings.maxPending();
         return new ReplicaStatus(
                 log.term(),

@@ -48,7 +48,7 @@ public final class SharedLog {
     private boolean closed;
     private long unsyncedBytes;
     private long cachedBytes;
-    private long freeBytes;
+    private long freeBytes = Long.MAX_VALUE;
     private long writingSinceNanos;
 
     SharedLog(Environment environment, String name, LogLimits limits, Segments segments) {
@@ -61,7 +61,7 @@ public final class SharedLog {
                 environment.settings().orZero().duration("replication.sync_delay", Duration.ofNanos(300_000)));
         this.writer = environment.newWorker(name + "-log-write", 1);
         this.reader = environment.newWorker(name + "-log-read", 1);
-        this.freeBytes = segments.freeBytes();
+        noteFreeSpace(segments.freeBytes());
         this.syncTimer = Timer.builder("minitable.replication.log.sync")
                 .description("Writes of the shared log, each with its sync")
                 .tag("host", name)
@@ -104,12 +104,17 @@ public final class SharedLog {
     /** Whether new entries have to wait: the disk is behind, nearly out of space, or the log cannot be trimmed. */
     public boolean isBacklogged() {
         return unsyncedBytes > limits.cacheBytes()
-                || freeBytes < limits.reserveBytes() / 4
+                || hasNoRoom()
                 || segmentCount() > limits.maxSegments() + limits.retainedSegments();
     }
 
     public boolean isDiskFull() {
         return freeBytes < limits.reserveBytes();
+    }
+
+    /** Whether the little space that is left is kept for terms and votes. */
+    public boolean hasNoRoom() {
+        return freeBytes < limits.reserveBytes() / 4;
     }
 
     /** Whether one write has been under way for so long that the disk seems to hang. */
@@ -119,7 +124,20 @@ public final class SharedLog {
 
     /** Measures the free space again, in the background. */
     public void measureFreeSpace() {
-        haltOnFailure(reader.call(segments::freeBytes).thenAccept(bytes -> freeBytes = bytes));
+        haltOnFailure(reader.call(segments::freeBytes).thenAccept(this::noteFreeSpace));
+    }
+
+    private void noteFreeSpace(long bytes) {
+        boolean wasFull = isDiskFull();
+        boolean hadNoRoom = hasNoRoom();
+        freeBytes = bytes;
+        if (hasNoRoom() && !hadNoRoom) {
+            LOGGER.warn("The disk has only {} MB free. The log takes no entries until there is room", bytes >> 20);
+        } else if (isDiskFull() && !wasFull) {
+            LOGGER.warn("The disk has only {} MB free, and counts as full", bytes >> 20);
+        } else if (wasFull && !isDiskFull()) {
+            LOGGER.info("The disk has room again: {} MB", bytes >> 20);
+        }
     }
 
     /** Deletes the segments before one, once everything written so far is synced. */

@@ -162,7 +162,11 @@ final class ShardReplica {
     private CompletableFuture<Void> recover(Throwable failure) {
         MinitableException error = MinitableException.from(failure);
         boolean filesAreSound = error.is(SqlState.DISK_FULL) || error.is(SqlState.OUT_OF_MEMORY);
-        LOG.warn("Sample shard {} failed, and will be {}", shardId, filesAreSound ? "reopened" : "rebuilt", error);
+        if (filesAreSound) {
+            LOG.warn("Sample shard {} failed, and will be reopened: {}", shardId, error.getMessage());
+        } else {
+            LOG.warn("Sample shard {} failed, and will be rebuilt", shardId, error);
+        }
         meters.storeFailures().increment();
         return close(!filesAreSound);
     }

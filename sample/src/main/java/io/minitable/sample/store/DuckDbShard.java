@@ -249,7 +249,7 @@ public final class DuckDbShard implements ShardStore {
             workshop.run(session -> session.execute("DETACH DATABASE IF EXISTS " + Sql.identifier(file.database())));
         } catch (MinitableException failure) {
             // Only its closing checkpoint can fail, and the log still has every commit.
-            LOG.warn("The sample store {} did not close cleanly", file.database(), failure);
+            LOG.warn("The sample store {} did not close cleanly: {}", file.database(), failure.getMessage());
         }
     }
 }
