@@ -53,7 +53,8 @@ public final class GatewayRole implements Role {
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, environment.meters()),
                 new KeyLocks(),
                 new OpenSessions(),
-                meters);
+                meters,
+                security.adminPassword() != null);
         sessions = new SessionRegistry(
                 services, new Login(services, security), settings.count("gateway.max_sessions", 1000));
         server = new SqlServer(address, security.tls(), sessions, environment.meters());

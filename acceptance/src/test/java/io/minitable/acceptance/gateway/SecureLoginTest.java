@@ -32,6 +32,8 @@ class SecureLoginTest {
         Sql.fails("28000", () -> logIn("minitable", PASSWORD, "disable"));
         try (Sql admin = logIn("minitable", PASSWORD, "verify-full")) {
             admin.run("CREATE ROLE no_password");
+            assertThat(admin.rows("SELECT name FROM minitable.users WHERE has_password"))
+                    .isEqualTo("minitable");
             for (String user : List.of("minitable", "no_password", "nobody")) {
                 Sql.fails("28P01", () -> logIn(user, "wrong", "verify-full"));
             }

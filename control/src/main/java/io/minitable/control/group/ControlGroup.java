@@ -108,9 +108,9 @@ public final class ControlGroup {
     private void complain(ReplicatedGroup<ControlResult> group) {
         ReplicaStatus status = group.status();
         LOG.warn(
-                "The controllers have no leader; this one waits for {}, and its log ends at term {}, index {}. If the others' "
-                        + "data is lost for good, restart the one with the latest log with --set controller.force_recovery=VALUE, "
-                        + "which for this one is {}",
+                "This controller knows no leader. It waits for {}, and its log ends at term {}, index {}. See to its disk, its "
+                        + "network and the other controllers. Only if their data is lost for good, restart the one with the "
+                        + "latest log with --set controller.force_recovery=VALUE, which for this one is {}",
                 status.waitingFor().stream().map(NodeRef::getName).toList(),
                 status.lastTerm(),
                 status.lastIndex(),

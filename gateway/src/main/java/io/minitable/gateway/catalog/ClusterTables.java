@@ -59,7 +59,7 @@ final class ClusterTables {
                             user -> row(
                                     user.getName(),
                                     lowerCase(user.getKind()),
-                                    !user.getScramVerifier().isEmpty()))));
+                                    Users.hasPassword(user, view.services())))));
 
     private static final List<Table.Field> AUDIT_COLUMNS = List.of(
             new Table.Field("rate", SqlType.TEXT),

@@ -1,5 +1,6 @@
 package io.minitable.gateway.login;
 
+import io.minitable.gateway.statement.Services;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
@@ -21,6 +22,11 @@ public final class Users {
                     .build());
         }
         return users;
+    }
+
+    public static boolean hasPassword(SqlRole user, Services services) {
+        return !user.getScramVerifier().isEmpty()
+                || (user.getName().equals(BUILT_IN) && services.hasAdminPasswordFile());
     }
 
     public static Optional<SqlRole> find(Catalog catalog, String name) {

@@ -4,7 +4,11 @@ import io.minitable.client.MinitableClient;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.sql.execute.QueryRunner;
 
-/** What all the sessions of a gateway share. */
+/**
+ * What all the sessions of a gateway share.
+ *
+ * @param hasAdminPasswordFile whether the built-in admin has a password here even if the catalog holds none
+ */
 public record Services(
         Cluster cluster,
         Controllers controllers,
@@ -14,4 +18,5 @@ public record Services(
         MemoryBudget memory,
         KeyLocks keyLocks,
         OpenSessions sessions,
-        GatewayMeters meters) {}
+        GatewayMeters meters,
+        boolean hasAdminPasswordFile) {}

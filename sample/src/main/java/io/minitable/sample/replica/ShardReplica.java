@@ -110,7 +110,8 @@ final class ShardReplica {
         deleted = false;
         if (open != null) {
             return open.store().damaged()
-                    ? CompletableFuture.failedFuture(SqlState.DATA_CORRUPTED.error("the store is damaged"))
+                    ? CompletableFuture.failedFuture(
+                            SqlState.DATA_CORRUPTED.error("a read or write of the store has failed"))
                     : open.follow(wanted.table);
         }
         return worker.call(() -> storage.open(shardId, wanted.table.schema())).thenCompose(store -> {

@@ -87,7 +87,7 @@ public final class DuckDbShard implements ShardStore {
     }
 
     private void markDamaged(RuntimeException cause) {
-        LOG.error("The sample store {} is damaged", file.database(), cause);
+        LOG.error("The sample store {} has failed, and is no longer read", file.database(), cause);
         damaged = true;
     }
 
