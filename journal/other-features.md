@@ -30,7 +30,7 @@ path changed in between too, so the Java client's load is given as a control.
   input into fields; other cores convert them, and the first error in the input is still the one reported. What remains
   is the write, which cannot overlap the parsing, because a bad value in the last row must write nothing.
 - **A function in `UPDATE`.** Each statement in DuckDB costs about a millisecond, and making a table for one row took several.
-  A lone row is now printed as literals. Adding `sqrt` to the gateway's interpreter would have mended only the benchmark.
+  A lone row was then printed as literals; it now goes as [parameters](#small-statements). Adding `sqrt` to the gateway's interpreter would have mended only the benchmark.
 - **Exact aggregates.** A third of a tablet's time went to the driver's appender, which runs and commits an `INSERT` for each
   2,048 rows. A chunk is now one transaction, which helped the driver alone (below) more than it shows here.
 - **`import` of Parquet** spent a quarter of its time fetching a Java string for each value. DuckDB now joins a row into one. In three
@@ -102,6 +102,54 @@ The archive validates itself, but a JVM that cannot write it **exits with status
 report a finished import as failed. It also cannot hold picocli's old class files. C1 alone would give up the compiler that large files
 need. The JDK's AOT cache took an empty `import` from 0.94 to 0.63 s and a node from 2.4–3.1 to 1.7 s, but needs a training run on each machine
 after each upgrade. None is used: psql takes 0.02 s either way.
+
+## Small statements
+
+A profile of warm servers gave DuckDB about half of a tablet server's CPU for a sum over 100 rows, and 40% of the gateway's for an
+`UPDATE` with a function. Reading the rows was 3%. Three things were changed.
+
+- **A lone row goes as parameters to a kept plan.** That covers a function of a row read by key, in a query or a write, and of one
+  tablet's total. The query used to make a table. A plan is found by its whole SQL and reads no table, so nothing has to invalidate it:
+  another schema, zone or role prints other SQL. An engine keeps 64.
+- **A write leaves its key and its assigned constants out of that SQL.** Our first version did not, never found a plan, and was slower.
+- **A tablet does not test rows for what their key range already says.**
+
+An old and a new gateway (commit 32e9733) served one cluster, and one client gave each statement to both in turn and compared the
+answers. These are the medians of three rounds of 200, in ms, on eight cores of a busy machine. Its speed varied threefold within the
+hour, as the first row shows beside the tables above, so only the pairs mean anything.
+
+| | before | after | |
+| --- | --- | --- | --- |
+| read by key | 3.5, 2.8, 3.0 | 3.6, 2.9, 3.0 | a control |
+| `UPDATE n = n + 1` | 4.8, 5.0, 5.3 | 4.6, 5.1, 5.2 | a control |
+| `upper(note)` by key | 7.7, 7.5, 7.4 | 3.8, 3.8, 3.6 | with 16 clients, 13 to 15 against 3.7 to 5.2 |
+| `UPDATE x = sqrt(x)` | 8.1, 7.3, 7.2 | 6.1, 5.6, 5.5 | with 16 clients, 11 to 16 against 7 to 11 |
+| `UPDATE t = now(), s = upper(s)` | 8.6, 8.2, 7.7 | 5.6, 5.3, 4.9 | |
+| `round(avg(x))` over 100 rows | 14.0, 12.9, 13.4 | 9.2, 8.5, 8.7 | |
+| sum over 100 rows | 7.9, 7.2, 7.4 | 7.6, 6.9, 7.1 | |
+| `sqrt(x) + $1` by key | 6.2, 5.8, 5.6 | 5.2, 4.8, 4.6 | each value needs a new plan |
+| `UPDATE x = sqrt(x) + $1` | 6.7, 7.4, 7.7 | 6.7, 7.6, **8.1** | so does this, and it is the cost |
+
+In three alternating runs of `bench/features --calls 600`, whose JVMs are cold, the `UPDATE` took 2.7, 5.1 and 3.5 ms against 4.4, 6.2
+and 7.1. The sum took 5.9, 8.7 and 10.2 against 8.0, 8.1 and 9.7, which is no gain beyond the noise. Reads, scans and `DELETE` did not change.
+
+**The sum stays slow.** These options were timed in the driver alone, in turn, with a pause of 2 ms before each statement. None was built.
+
+| a sum over a table function of 100 rows, median ms | 8 threads | 1 thread | 1 thread, no optimizer |
+| --- | ---: | ---: | ---: |
+| with the key's condition, as it was | 1.68 | 1.14 | |
+| with `WHERE true`, as it is | 1.45 | 0.90 | |
+| with no `WHERE` | 1.34 | 0.87 | 0.78 |
+| on a kept connection | 1.23 | 0.79 | 0.66 |
+| as a kept prepared statement | 0.96 | 0.60 | 0.55 |
+
+DuckDB binds a table function again at each run, so a kept plan would save a tablet only the parser. With several threads the caller
+wakes them and spins until they answer. But the number of threads belongs to an engine, so small ranges would need a second engine with a
+memory limit of its own. Two clusters, one with single threads throughout, took 4.9, 4.8 and 4.6 ms against 5.3, 5.3 and 5.1, and a read by
+key differed by 0.1 of that. It was not worth a second engine.
+
+In the gateway's profile of a scan of 100 rows nothing stood out: binding and planning were a fifth of its CPU, decoding and printing
+the rows a tenth, and most of the rest sockets and handovers between threads. A `DELETE` by prefix is that scan and one write, with no DuckDB.
 
 ## What was left, and why
 
