@@ -47,7 +47,10 @@ record CheckJoins(Estimator estimator) {
         if (join.kind() == JoinKind.INNER) {
             joined = joined.given(conditions);
         }
-        return shape == Shape.PADDED_ROWS ? markSampledSide(joined, left.shape().isRows() ? left : right) : joined;
+        if (shape != Shape.PADDED_ROWS) {
+            return joined;
+        }
+        return left.shape().isRows() ? markSides(joined, left, right) : markSides(joined, right, left);
     }
 
     private static Map<Variable, Meaning> perGroup(Lineage lateral) {
@@ -56,8 +59,14 @@ record CheckJoins(Estimator estimator) {
         return meanings;
     }
 
-    private static Lineage markSampledSide(Lineage joined, Lineage sampled) {
+    private static Lineage markSides(Lineage joined, Lineage sampled, Lineage other) {
         Map<Variable, Meaning> marked = new HashMap<>();
+        if (!other.shape().isRows()) {
+            other.meanings()
+                    .keySet()
+                    .forEach(column ->
+                            marked.put(column, joined.meaningOf(column).besideOtherPadding()));
+        }
         if (sampled.shape() == Shape.ROWS) {
             sampled.relation()
                     .columns()

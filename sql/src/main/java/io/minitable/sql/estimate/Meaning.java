@@ -69,6 +69,11 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
                 isPerGroup || other.isPerGroup);
     }
 
+    /** The meaning beside the rows that another outer join added, where the value may be anything. */
+    Meaning besideOtherPadding() {
+        return kind == Kind.EXACT ? this : or(of(Kind.PADDING));
+    }
+
     Meaning perGroup(boolean varies) {
         return new Meaning(kind, oneRow, varies && kind.isEstimate());
     }

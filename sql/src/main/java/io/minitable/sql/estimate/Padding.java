@@ -3,6 +3,7 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Builtins;
+import io.minitable.sql.function.FunctionKind;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -11,6 +12,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Works out what an expression comes to in the rows that an outer join added for want of a sampled partner. The source
@@ -39,7 +41,7 @@ record Padding(ScalarReader reader) {
     /** Whether the added rows leave the aggregate's value as it is. */
     boolean isSkippedBy(Aggregate aggregate) {
         Scalar filter = aggregate.filter();
-        List<Scalar> values = aggregate.arguments().stream().allMatch(Constant.class::isInstance)
+        List<Scalar> values = Builtins.kindOf(aggregate.name()).equals(Optional.of(FunctionKind.ORDERED_SET))
                 ? aggregate.order().stream().map(SortKey::value).toList()
                 : aggregate.arguments();
         return (filter != null && isNothing(reader.read(filter)))

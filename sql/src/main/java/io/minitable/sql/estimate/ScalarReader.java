@@ -144,6 +144,9 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
         Meaning value = subquery.kind() == SubqueryKind.SCALAR
                 ? inner.meaningOf(inner.relation().columns().getFirst())
                 : Meaning.EXACT;
+        if (input.shape() == Shape.PADDED_ROWS) {
+            value = value.besideOtherPadding();
+        }
         if (!inner.readsSample()) {
             return new Read(rewritten, value);
         }

@@ -79,6 +79,9 @@ class EstimatesTest extends OnCrawlTables {
                 SELECT code, sum(CASE WHEN ok THEN 1 ELSE 0 END), sum(coalesce(bytes, 0)), count(*) FILTER (WHERE url IS NOT NULL AND code > 'a'), sum(CASE WHEN url IS NULL THEN 0 ELSE 2 END) FROM langs LEFT JOIN docs ON lang = code GROUP BY 1
                 SELECT code, count(*) FILTER (WHERE ok) * 10, coalesce(sum(bytes), 0) * 10, count(url) * 10, count(url) * 20 FROM langs LEFT JOIN docs # ON lang = code GROUP BY 1
 
+                SELECT family, percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FROM langs LEFT JOIN docs ON lang = code GROUP BY 1
+                SELECT family, percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FROM langs LEFT JOIN docs # ON lang = code GROUP BY 1
+
                 SELECT family, count(*) FROM langs LEFT JOIN docs ON lang = code WHERE ok GROUP BY 1
                 SELECT family, count(*) * 10 FROM langs JOIN docs # ON lang = code WHERE ok GROUP BY 1
 
@@ -220,6 +223,10 @@ class EstimatesTest extends OnCrawlTables {
                 SELECT code, count(*) FILTER (WHERE NOT (ok AND code = 'en')) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
                 SELECT code, sum(CASE WHEN ok THEN 0 ELSE 1 END) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
                 SELECT code, avg(coalesce(bytes, 0)) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT code, sum(1 ORDER BY bytes) FROM langs LEFT JOIN docs ON lang = code GROUP BY code
+                SELECT count(l) FROM (SELECT lang l, count(*) n FROM langs LEFT JOIN docs ON lang = code WHERE ok GROUP BY 1 ORDER BY 2 DESC LIMIT 2) t LEFT JOIN docs ON lang = l AND bytes < 0
+                SELECT count(*) FROM (SELECT lang l, count(*) n FROM langs LEFT JOIN docs ON lang = code WHERE ok GROUP BY 1 ORDER BY 2 DESC LIMIT 2) t LEFT JOIN docs ON lang = l AND bytes < 0 WHERE l > ''
+                SELECT count((SELECT l FROM (SELECT lang l, count(*) n FROM langs LEFT JOIN docs ON lang = code WHERE ok GROUP BY 1 ORDER BY 2 DESC LIMIT 2) t ORDER BY n DESC LIMIT 1)) FROM langs LEFT JOIN docs ON lang = code
                 SELECT code, count(*) OVER (PARTITION BY lang) FROM langs LEFT JOIN docs ON lang = code
                 SELECT code FROM langs LEFT JOIN docs ON lang = code WHERE ok IS NOT TRUE
                 SELECT site, at, sum(hits) FROM events GROUP BY ROLLUP (site, at)
