@@ -94,3 +94,15 @@ checker wrote the fixes, and `independent-check.md` has their review.
 Two remainders were known. An acknowledgement that the network held until after the next life had applied the promotion still counted.
 And a replica that learned only after it was made that its life was the first kept the number 2, without witnesses.
 [inherited-promises.md](inherited-promises.md) closes both, and removes the first fix above.
+
+## A snapshot that nobody had
+
+Seed 2,002,879 of `c6ee28d`, one in 10,000, left a tablet without a leader for good after one lost disk, though both survivors were well. We
+first suspected a snapshot that was refused for overlapping a neighbour. None had been asked for.
+
+A follower was paused, and its leader told it that the log now began after entry 731. The leader's disk was then lost. The other survivor
+had entry 731, but had heard only that 730 was committed, so its snapshot was of 730. It was elected, and could commit nothing without
+the laggard. The laggard kept the highest index that anyone had named, and waited for a snapshot of 731.
+
+It now goes by the latest sender. Any snapshot is of committed entries, so one that proves too old costs only a second transfer.
+`OneLostDiskTest` stages the case, and fails without the fix. No write was at risk, but the table's watermark stood still.

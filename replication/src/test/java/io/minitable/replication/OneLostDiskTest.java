@@ -136,6 +136,33 @@ class OneLostDiskTest {
     }
 
     @Test
+    void aLaggardTakesAnOlderSnapshotThanItsLostLeaderOffered() {
+        long filler = 9;
+        groups.found(GROUP, 3);
+        groups.found(filler, 1);
+        groups.awaitSettled(GROUP);
+        Set<Long> offered = new TreeSet<>();
+        world.network().hold(packet -> {
+            Packets.messages(packet).stream()
+                    .filter(message -> message.getAppend().getOldest())
+                    .forEach(message -> offered.add(message.getAppend().getPreviousIndex()));
+            return Packets.sentBy(first).and(Packets.sentTo(third)).test(packet);
+        });
+        long index = groups.write(GROUP, 1000);
+        world.network().cutOneWay(first.self.getAddress(), second.self.getAddress());
+        groups.await("the leader to trim its whole log", () -> {
+            groups.write(filler, 20);
+            return offered.contains(index);
+        });
+        assertThat(second.group(GROUP).status().appliedIndex()).isLessThan(index);
+
+        first.crash();
+        world.network().release(Packets.carrying(message -> message.getAppend().getPreviousIndex() == index));
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+    }
+
+    @Test
     void twoThatWereKilledGoOnWithoutAThirdWhoseDiskWasEmptied() {
         world.network().rememberRequests(1000);
         groups.found(GROUP, 3);

@@ -148,8 +148,13 @@ final class CatchUp<R> {
         signOfLifeTick = ticker.now();
         GroupMessage.Append append = message.getAppend();
         leaderCommitIndex = Math.max(leaderCommitIndex, append.getCommitIndex());
+        noteGapBefore(append);
+    }
+
+    /** The latest sender counts, and not the highest index: only a node that is gone may have known that to be committed. */
+    private void noteGapBefore(GroupMessage.Append append) {
         if (append.getOldest() && !log.matches(append.getPreviousIndex(), append.getPreviousTerm())) {
-            missingIndex = Math.max(missingIndex, append.getPreviousIndex());
+            missingIndex = append.getPreviousIndex();
         }
     }
 
@@ -306,7 +311,7 @@ final class CatchUp<R> {
         }
         log.raiseTerm(response.getTerm());
         if (!log.matches(append.getPreviousIndex(), append.getPreviousTerm())) {
-            missingIndex = Math.max(missingIndex, append.getOldest() ? append.getPreviousIndex() : 0);
+            noteGapBefore(append);
             return;
         }
         for (GroupEntry entry : append.getEntriesList()) {
