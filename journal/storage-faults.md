@@ -11,6 +11,11 @@ One trap was found by reading the replication code against ours. When an apply m
 entry as applied and the tablet does not. A snapshot taken in the next 50 ms would give a healthy node a state that lacks one
 entry. The receiver now checks the index in the snapshot's header against the group's.
 
+The simulator found another (seed 3087555): the store was reset while a snapshot of it was being sent. The next chunk failed,
+as it must, but as an internal error, which the simulator takes for a bug. RocksDB fails the same way. A real node logged
+the error and went on, and the receiver dropped what it had and started again, so no data was at risk. The sender now answers
+`57P03`, as for any other snapshot that is no longer open.
+
 ## RocksDB's Java binding hides a full disk
 
 The first version listened for RocksDB's background errors, stopped applying when one came, and went on when RocksDB

@@ -2,12 +2,14 @@ package io.minitable.tablet.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletSnapshotChunk;
 import io.minitable.replication.SnapshotSource;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.StoreException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -37,7 +39,16 @@ final class OutgoingSnapshot implements SnapshotSource {
 
     @Override
     public CompletableFuture<Optional<ByteString>> next() {
-        return worker.call(this::read);
+        return worker.call(() -> {
+            try {
+                return read();
+            } catch (StoreException e) {
+                // A corrupt store is reset without waiting for its transfers, whose receivers then start again.
+                throw e.kind() == StoreException.Kind.CLOSED
+                        ? SqlState.UNAVAILABLE.error("the store was closed or reset under the snapshot")
+                        : e;
+            }
+        });
     }
 
     private Optional<ByteString> read() {
