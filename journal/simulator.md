@@ -82,3 +82,30 @@ The figures are in `docs/scale.md`. One run took 38 minutes of one core, so ther
 things grow that were expected not to, and none is fixed: a sample server's messages (nine times, since a shard's tablets are
 on all servers), the time to repair one server (13, 16 and 42 s at 100, 250 and 1,000 servers), and handovers after a table is
 made (675 a second at 1,000). Placing a shard's tablets on a subset of the servers would cure the first.
+
+## What 10,000 seeds had missed
+
+Runs of 10,000 seeds had passed on `41e3ce1` and `ae2a7b0` when one on `c6ee28d` failed once, with [a blocked tablet](one-lost-disk.md#a-snapshot-that-nobody-had).
+So we ran 90,000 more, on `f978cb1`. Fourteen failed.
+
+| seeds | what happened | outcome |
+| --- | --- | --- |
+| 3,074,354, 3,077,163, 3,088,533 | **A sample read was wrong.** | Fixed; see below. |
+| 3,087,555 | An internal error, from a snapshot whose store was reset. | [Fixed](storage-faults.md). |
+| ten others | A tablet stayed blocked, or a node unhealthy. | See [one-lost-disk.md](one-lost-disk.md). |
+
+All three wrong reads followed the making again of a tablet that had "never started". That rested on the argument that no client knows such a tablet, so
+it holds no write. But it can be running, unheard by the controllers, and its ticks told the sample servers that nothing had changed in its keys. Its
+successor's writes then arrived below the frontier, and were dropped for good. The table did get new bands, but the old tablet followed the catalog and fed those too.
+By our reading, `force_tablet` had the same hole if the lost servers came back.
+
+| option | |
+| --- | --- |
+| Segments name their tablet, and a sample replica refuses the abandoned. | Not built. The sample replica needs the same list, and every segment would grow. |
+| A tablet forwards nothing until it is told that it has started. | Not built. It needs new replicated state, and does not cover forcing. |
+| **The catalog that names the new bands lists the abandoned tablets.** | Chosen. No node can know the one without the other. |
+
+Reading then showed a second way, which no seed met: a watermark could be published on the old tablet's word, and the successor, on a node whose clock is less
+exact, commit below it. So a table gets no watermark until all its tablets have started. `RemadeTabletTest` stages both, and each case fails without its fix.
+
+The lesson is that a fault of one seed in 30,000 passes a run of 10,000 most of the time. Run 100,000 before a release.

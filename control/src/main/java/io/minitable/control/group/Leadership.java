@@ -9,6 +9,7 @@ import io.minitable.control.leader.Term;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.state.ControlState;
+import io.minitable.control.state.TableTablets;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
@@ -177,5 +178,10 @@ public final class Leadership implements ControlContext {
     @Override
     public List<TabletRoute> tablets(long tableId) {
         return requireLeader().routes(tableId);
+    }
+
+    @Override
+    public boolean hasStarted(long tableId) {
+        return state.directory().table(tableId).filter(TableTablets::hasStarted).isPresent();
     }
 }

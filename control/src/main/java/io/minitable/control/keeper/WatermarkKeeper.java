@@ -17,6 +17,7 @@ import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TableWatermark;
+import io.minitable.protocol.WatermarkRecord;
 import io.minitable.protocol.WatermarkRecords;
 import io.minitable.protocol.WatermarkReply;
 import io.minitable.protocol.WatermarkRequest;
@@ -28,6 +29,7 @@ import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -147,10 +149,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         }
         WatermarkRecords.Builder command = WatermarkRecords.newBuilder();
         for (long tableId : tablesToJudge) {
-            context.catalog()
-                    .table(tableId)
-                    .flatMap(table -> WatermarkRule.next(table.descriptor(), reports, ledger.watermark(tableId)))
-                    .ifPresent(command::addTables);
+            context.catalog().table(tableId).flatMap(this::next).ifPresent(command::addTables);
         }
         tablesToJudge.clear();
         if (command.getTablesCount() > 0) {
@@ -161,6 +160,12 @@ public final class WatermarkKeeper implements ControlPlugin {
                         raise();
                     }));
         }
+    }
+
+    /** A tablet that has not started may be made again, and its successor would not know which timestamps it had closed. */
+    private Optional<WatermarkRecord> next(Catalog.Table table) {
+        return WatermarkRule.next(table.descriptor(), reports, ledger.watermark(table.id()))
+                .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()));
     }
 
     private CompletableFuture<WatermarkReply> read(WatermarkRequest request) {

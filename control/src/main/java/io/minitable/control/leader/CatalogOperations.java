@@ -149,8 +149,7 @@ final class CatalogOperations {
                         ? Optional.of(found)
                         : term.directory().unsealedPredecessor(found))
                 .map(old -> describe(old, entry -> !entry.getTablet().getSealed(), "sealed"));
-        Optional<String> unstarted = table.filter(
-                        found -> !found.tablets().stream().allMatch(TabletEntry::getStarted))
+        Optional<String> unstarted = table.filter(found -> !found.hasStarted())
                 .map(found -> describe(found, entry -> !entry.getStarted(), "started"));
         Optional<String> obstacle = unsealed.or(() -> unstarted);
         if (obstacle.isEmpty()) {

@@ -48,4 +48,7 @@ public interface ControlContext {
 
     /** A table's tablets in key order, with their leaders where known; none if there is no such table. */
     List<TabletRoute> tablets(long tableId);
+
+    /** Whether all of a table's tablets have started, as applied here. It visits each of them. */
+    boolean hasStarted(long tableId);
 }

@@ -95,7 +95,8 @@ final class CatalogChanges {
 
     /** The new generation keeps the old one's boundaries and servers, since it will probably be filled alike. */
     private long truncate(TableDescriptor old) {
-        TableDescriptor.Builder table = old.toBuilder().setId(store.nextId()).clearShards();
+        TableDescriptor.Builder table =
+                old.toBuilder().setId(store.nextId()).clearShards().clearAbandonedTabletIds();
         for (ShardDescriptor shard : old.getShardsList()) {
             if (!shard.getBuilding()) {
                 table.addShards(shard.toBuilder().setId(store.nextId()));

@@ -9,6 +9,7 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.PluginBytes;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
@@ -159,16 +160,20 @@ public final class ControlState {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + command.getTabletId() + " has started");
         }
         TabletDescriptor lost = entry.getTablet();
-        catalog()
+        Optional<TableDescriptor> rebuilt = catalog()
                 .table(lost.getTableId())
-                .ifPresent(table -> catalog.put(SampleBands.rebuilt(table.descriptor(), catalog::nextId)));
+                .map(table -> SampleBands.rebuilt(table.descriptor(), catalog::nextId));
+        long holderId = command.hasSurvivor() ? lost.getTabletId() : catalog.nextId();
         if (command.hasSurvivor()) {
             directory.reclaim(command.getSurvivor());
-            return lost.getTabletId();
+        } else {
+            directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
         }
-        long emptyId = catalog.nextId();
-        directory.replaceWithEmpty(lost, emptyId, command.getEmptyOn().getNodesList());
-        return emptyId;
+        rebuilt.ifPresent(table -> catalog.put(table.toBuilder()
+                .clearAbandonedTabletIds()
+                .addAllAbandonedTabletIds(directory.table(table.getId()).orElseThrow().abandonedIds)
+                .build()));
+        return holderId;
     }
 
     private void remember(long requestId, ControlResult result) {

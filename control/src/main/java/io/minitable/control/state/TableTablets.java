@@ -46,6 +46,11 @@ public final class TableTablets {
         return retired;
     }
 
+    /** Whether all its tablets have started, so that none can be made again. */
+    public boolean hasStarted() {
+        return byStart.values().stream().allMatch(TabletEntry::getStarted);
+    }
+
     public boolean hasAbandoned(long tabletId) {
         return abandonedIds.contains(tabletId);
     }

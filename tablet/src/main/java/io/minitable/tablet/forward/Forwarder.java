@@ -81,7 +81,11 @@ public final class Forwarder {
         long oldest = Long.MAX_VALUE;
         for (LocalTablet tablet : context.tablets().leading()) {
             oldest = Math.min(oldest, tablet.last());
-            cluster.catalog().table(tablet.tableId()).ifPresent(table -> plan(tablet, table.descriptor()));
+            cluster.catalog()
+                    .table(tablet.tableId())
+                    .filter(table ->
+                            !table.descriptor().getAbandonedTabletIdsList().contains(tablet.id()))
+                    .ifPresent(table -> plan(tablet, table.descriptor()));
         }
         links.values().forEach(link -> link.peer.adoptPlan());
         links.values().removeIf(link -> link.peer.feeds().isEmpty());
