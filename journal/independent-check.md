@@ -1,11 +1,12 @@
 # The independent check
 
-The check was made four times, each time by a model that had written none of the product. It read the design, the interface, the README and
+The check was made five times, each time by a model that had written none of the product. It read the design, the interface and
 `docs/`, listed what they promise, and tested that on real local clusters. The third check was short: it ran the record and reviewed four commits.
 
-**The fourth check, on `ae2a7b0`, saw no promise break.** The record passed four fresh seeds, with 82 faults, 426,772 row writes and 18,243
-sample reads. New probes ran through 20 more faults and a rolling restart. No run failed, and none was repeated to make it pass.
-[Some promises were not checked](#what-was-not-checked), among them the clock's leap, which a probe failed to provoke.
+**The fifth check, on `f978cb1`, saw no promise break.** The record passed five fresh seeds, with 120 faults, 501,513 row writes and 20,101
+sample reads. `workload` and `check` passed through 12 more faults, and new probes ran through kills, pauses, drains, and emptied and full disks.
+No run failed, and none was repeated to make it pass. It did not repeat the fourth check's probes, so the list marks what was checked only on
+`ae2a7b0`. [Some promises were not checked](#what-was-not-checked) on either, among them the clock's leap.
 
 The earlier checks did find breaks, which are kept below. The second found two ways to lose a write, a stale answer that passed for fresh, and
 a node that never became healthy. The third found that one of those fixes was incomplete, and a later review found another lost write. All have fixes.
@@ -61,9 +62,20 @@ that folds and shard switches happen meanwhile. The seed fixes choices, not timi
 | A read does not wait for its connection's earlier watermark. | Caught in one round. |
 | The client sends a key that is still in flight. | **Missed** while the repeated writes were all given at once. Now they are given while a burst waits, and one round caught it. |
 
+### The probes of the fifth check
+
+Probes are not committed, and no bugs were planted to test them.
+
+| probe | what it does | faults |
+| --- | --- | --- |
+| workload | `workload`, seed 611, for 400 s on three tablet servers: 50,000 rows, 1,000 mutations a second, three samples up to 100%. Only 512 kB of log is retained, so laggards need snapshots. Then `check` and an audit. | 12. Six times a tablet server was paused for 6 to 12 s, the busiest leader's disk was emptied, and the paused one resumed. One node of each role was killed twice, paused twice and emptied once. Everything was killed once. |
+| counters | 16 sessions on both gateways change 24 rows by key, by `UPDATE` and `ON CONFLICT`, with `abs`, `md5` and `lower`. Each change counts up, hashes a chain, and returns the tag that it replaced. Others read by key through functions, read the 100% sample, and load 3,000 rows at a time by `COPY` and `import`. | 25, seed 621: 5 kills and 4 pauses of one node a role, 4 times a tablet and a sample server emptied, 4 kills of both gateways and 4 of everything, 3 full disks on a tmpfs, and drains under a pause and two kills. |
+| loads | Loads 200,000 rows by `import` and by `\copy`. The fault comes once the first row can be read. | Each of these for each: a tablet server killed, one emptied, the gateway killed, everything killed, everything killed just after the answer, and a sample server's disk full. |
+| queries | Compares statements with PostgreSQL, which for estimates holds a copy of the 10% sample. | None. |
+
 ### The probes of the fourth check
 
-Probes are not committed, and no bugs were planted to test them. Those under faults ran together, on four tablet servers and two sample
+Those under faults ran together, on four tablet servers and two sample
 servers, with a retention of 30 s and `gateway.two_round_rows=2000`. Writers churned two sampled tables of 30,000 and 40,000 rows, and made 13 splits.
 The 20 faults were 7 kills, 4 emptied disks, 4 pauses of one or two tablet servers, 4 outages of a role and a kill of everything. The counts
 include a rolling restart.
@@ -76,8 +88,25 @@ include a rolling restart.
 
 ## The promises
 
-This is the list as of `ae2a7b0`, and how each was checked on that commit. "Record" is `PromisesTest`. A plain "probe" is a statement whose answer is
-compared with the documents, the source or PostgreSQL, with no fault unless one is named.
+This is the list as of `f978cb1`. "Record" is `PromisesTest`, which ran on that commit. So did the probes in the first table.
+**In the other three tables, all but the record ran only on `ae2a7b0`.** A plain "probe" is a statement whose answer is compared with
+the documents, the source or PostgreSQL, with no fault unless one is named.
+
+### Probed on `f978cb1`
+
+| promise | how it was checked |
+| --- | --- |
+| The five promises of [guarantees.md](../docs/guarantees.md#promised), as `check` judges them | Workload: 450,035 writes, 4,402 estimates, 825 listings and 5,227 watermarks and ages passed. The audit found no mismatch in 148,877 rows. |
+| A laggard recovers after its leader's disk is lost | Workload: all six times, the two survivors answered a count of the whole table before the third was started. That took 2.5 to 4.1 s four times, and 13 and 16 s on the overloaded machine. The instant that `f978cb1` fixes was not staged on real processes. |
+| A change that is computed with a function loses no update | Counters: 53,970 acknowledged changes formed one chain a row, in the order of timestamps and of real time. Of 189 that lost their connection, 36 were applied. No tag of the 69 refused ones showed. 970 sample reads agreed at their watermarks. |
+| A kept plan answers for the row that it is given | Counters: 14,690 reads by key were right, and none was stale. Queries: 414 reads and 216 updates by key, over 13 columns with NULLs, extreme values and errors, agreed with PostgreSQL. |
+| An exact query keeps its conditions on keys | Queries: 12 ranges and lists of a compound key. |
+| A group of one key is not scaled, nor is an outer join's padding; what cannot be told is refused | Queries: 11 answers agreed, and 16 queries that should be refused gave `0A000`. |
+| `COPY` and `import` write everything if they succeed, nothing for a bad value, and otherwise say that rows may be written | Counters: 334 that succeeded were whole, and 97 with a bad last line wrote nothing. Of 49 other failures, the 5 that left rows had given `40003` or lost their connection. Loads: 8 succeeded and were whole. The 4 that lost their gateway left only right rows, and `import` warned of them. The sample agreed each time. |
+| With a tablet server's disk full, no write is lost and the cluster goes on | Counters. At 300 MB it was `full` after 0.7 s, and led nothing 0.7 s later; 69 changes in the whole run got `53100`. At 50 MB `/health` gave 503. With no room at once it halted, and said why. Writes and sample reads went on in each case, and it caught up afterwards. |
+| So it does with a controller's or a sample server's | Counters: at 50 MB the controllers' leader handed over in 1.0 s, and gave 503. Loads: a full sample server reopened its shard again and again, and answers stayed right. |
+| `undrain_node` fails a `drain_node` that still waits | Counters: the drain waited for a paused server, and failed with `55000`. The node stayed `up`. |
+| `drain_node` returns when the node has no replicas | Counters: once, with a controller and a tablet server killed meanwhile. |
 
 ### Writes
 
@@ -119,7 +148,7 @@ compared with the documents, the source or PostgreSQL, with no fault unless one 
 | promise | how it was checked |
 | --- | --- |
 | Old and empty folders rejoin; no node halts | Record: after each fault the cluster must become whole and fresh unaided. That exercises the rule for rejoining and the controllers' check of heartbeats, but stages none of their rare cases. |
-| One lost disk blocks nothing, during a move or after a kill of everything | Record: 5 faults of each kind. |
+| One lost disk blocks nothing, during a move or after a kill of everything | Record: 8 faults of each kind. |
 | An old copy beside an emptied disk blocks, and does not lose in silence | Probe: the tablet was `unavailable` and answered nothing. |
 | `force_tablet` is refused with a leader, says what may be lost, and rebuilds samples | Probes. On that tablet, the lost write was after the time in the notice, and the new sample equalled the source. |
 | Timestamps rise and samples recover after the controllers were down | Record. Probe: after those 800,000 updates, which counted on by 0.8 s. |
@@ -144,7 +173,8 @@ compared with the documents, the source or PostgreSQL, with no fault unless one 
 | `b045ae6` | 202, 204, 205, 206 | 152 | 595,530 | 15,939 | 31,100 | **Passed.** |
 | `6d88041` | 301, 302 | 36 | 129,401 | 3,289 | 4,945 | **Passed**, in two rounds each. No probes were run. |
 | `41e3ce1` | 401, 402 | | | | | Passed, in two rounds each. |
-| **`ae2a7b0`** | 501, 502, 503, 504 | 82 | 426,772 | 11,464 | 18,243 | **Passed**, in three, three, one and two rounds. |
+| `ae2a7b0` | 501, 502, 503, 504 | 82 | 426,772 | 11,464 | 18,243 | **Passed**, in three, three, one and two rounds. |
+| **`f978cb1`** | 601 to 605 | 120 | 501,513 | 13,828 | 20,101 | **Passed**, the first three in three rounds and the others in two. |
 
 On `b045ae6`, all 1,450 comparisons of the probes agreed. `workload` ran at 4,000 mutations a second through a kill, a pause of both sample
 servers and two emptied disks. `check` passed its 780,047 writes and 3,765 watermarks, and the slowest write took 1.0 s.
@@ -154,7 +184,18 @@ Seed 501 waited 150 s for a move to begin, of the 180 s that the test allows. Th
 the operator's `undrain_node` had probably failed, leaving no server to move to. The test now repeats an undrain until it holds (`5c6fb49`). Staging that
 showed a fault: a `drain_node` that was still waiting set its drain again at each poll, and so undid another session's undrain. It now fails instead.
 
-## What a review of the last changes found
+On `f978cb1` the test ran unchanged. Up to five clusters shared 20 cores, and briefly a sixth, at a load average that passed 120, so the
+times above say nothing about speed. In the workload, 526 answers were refused, failed or stale, and the slowest write took 39 s.
+
+## What the fifth check's review found
+
+| commit | finding |
+| --- | --- |
+| `f978cb1`, a laggard goes by the latest sender | No fault. The index only decides whether to fetch a snapshot, and from whom. The rules for installing one are unchanged: it must be past what is applied, and the log is dropped only if it lacks the snapshot's committed entry. So no committed entry is forgotten. A late message from an old leader can raise the index again, until the present leader's next append. The new case in `OneLostDiskTest` passes, and fails with the change taken out. |
+| `51d410f`, a full leader hands over | No fault. It uses the existing handover, to a voter that has synced the whole log and must still win an election. A follower's word on its disk counts in no quorum. That word is kept while the follower is silent, which can only withhold a handover. |
+| `5c6fb49`, the record repeats an undrain | As strict as before: no assertion, limit, fault or random draw changed. The repeats would hide an undrain that reports success and does nothing, which the test never asserted. `TabletPlacementTest` and the probe above do. Seeds 601 to 603 repeated 10 undrains. |
+
+## What a review before the fourth check found
 
 Another model, which wrote none of them, read the changes after `559dd4e` to rejoining, the order of writes, the clock, exact scans and
 refreshes. It staged what it found, and the authors made the fixes, which it then read.
@@ -262,12 +303,13 @@ work. The run had no write stall in RocksDB, and the stall was not reproduced, s
 
 ## What was not checked
 
-These were checked on an earlier commit, and not on `ae2a7b0`:
+These were checked on an earlier commit, and not on `f978cb1`:
 
 | check | what |
 | --- | --- |
 | first | Dates that are an hour off, by libfaketime. `read_at` after 113 s at the default retention. A paused gateway during `ADD COLUMN`. |
-| second | `demo`, `workload` and `check`. A `COPY` of a million rows just before a kill of everything. Panels of extreme values. Random patterns. `minitable_stale()` in a slow query. A connection that reads a stuck table after a fresh one. |
+| second | `demo`. Panels of extreme values. Random patterns. `minitable_stale()` in a slow query. A connection that reads a stuck table after a fresh one. |
+| fourth, on `ae2a7b0` | Every probe in the tables of writes, reads and operations. Among them are batches and pipelines, ordered Java writes, panels and scans beside PostgreSQL, bounds, the hash's vectors, `force_tablet`, the rolling restart, cancelling, and TLS and users. |
 
 No independent check has covered these. [guarantees.md](../docs/guarantees.md#how-it-is-tested) names the project's own tests.
 
@@ -275,8 +317,9 @@ No independent check has covered these. [guarantees.md](../docs/guarantees.md#ho
   would pass here.
 - The clock's leap, but for the review's probe above. The fourth check's tablet counted on by 0.8 s, but the date had passed that when the
   controllers came back, so no leap was needed. A late heartbeat was not staged either.
-- Several machines, real containers, TLS under faults, the release archive, `import`, the console's pages, BI tools, and forcing the controllers.
-- Agreement with PostgreSQL beyond the probes, intervals' coverage, overload (`53000`), full or corrupt disks, and `COPY` under faults.
+- Several machines, real containers, TLS under faults, the release archive, `import` of anything but plain CSV, the console's pages, BI tools, and forcing the controllers.
+- Agreement with PostgreSQL beyond the probes, intervals' coverage, overload (`53000`), and corrupt disks.
+- Several full disks at once, a full gateway, a controller with no room at all, and a start on a disk that is still full.
 - Size and speed, and so the figures in the README and `docs/`. The record has 1,000 keys.
 - A sample server that is short of memory. The record does not provoke that, so those paths were only read.
 - A write of unknown outcome that no read shows may explain any later step that it could have caused, even twice. So on
