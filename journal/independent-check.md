@@ -8,6 +8,10 @@ sample reads. `workload` and `check` passed through 12 more faults, and new prob
 No run failed, and none was repeated to make it pass. It did not repeat the fourth check's probes, so the list marks what was checked only on
 `ae2a7b0`. [Some promises were not checked](#what-was-not-checked) on either, among them the clock's leap.
 
+**`f978cb1` did have a break that this check missed.** Meanwhile the simulator found [wrong sample reads](simulator.md#what-10000-seeds-had-missed)
+in 3 of 90,000 seeds, after a tablet was made again. `0aeaf27` fixes that, and `6a90bc6` an internal error. With both, at `2060b8d`, the record passed one more
+round. No probe was repeated there, and none stages those cases.
+
 The earlier checks did find breaks, which are kept below. The second found two ways to lose a write, a stale answer that passed for fresh, and
 a node that never became healthy. The third found that one of those fixes was incomplete, and a later review found another lost write. All have fixes.
 Those marked **by the checker** have tests, but only `cbee992` and `273bf7b` have been reviewed by another model.
@@ -175,6 +179,7 @@ the documents, the source or PostgreSQL, with no fault unless one is named.
 | `41e3ce1` | 401, 402 | | | | | Passed, in two rounds each. |
 | `ae2a7b0` | 501, 502, 503, 504 | 82 | 426,772 | 11,464 | 18,243 | **Passed**, in three, three, one and two rounds. |
 | **`f978cb1`** | 601 to 605 | 120 | 501,513 | 13,828 | 20,101 | **Passed**, the first three in three rounds and the others in two. |
+| `2060b8d` | 606 | 8 | 47,605 | 1,416 | 1,312 | Passed, in one round. |
 
 On `b045ae6`, all 1,450 comparisons of the probes agreed. `workload` ran at 4,000 mutations a second through a kill, a pause of both sample
 servers and two emptied disks. `check` passed its 780,047 writes and 3,765 watermarks, and the slowest write took 1.0 s.
