@@ -106,3 +106,35 @@ the laggard. The laggard kept the highest index that anyone had named, and waite
 
 It now goes by the latest sender. Any snapshot is of committed entries, so one that proves too old costs only a second transfer.
 `OneLostDiskTest` stages the case, and fails without the fix. No write was at risk, but the table's watermark stood still.
+
+## A number that was announced and not used
+
+Nine seeds of `f978cb1`, among them 3,020,857 and 3,065,837, blocked a split's child after a kill of everything and one emptied disk.
+A survivor had been starting when the child was made. `docs/replication.md` lists that among the cases for forcing, and the simulator
+does not exclude it. But the survivor had joined since, and the wait was needless. It put no write at risk.
+
+1. A server heard from the child's leader before it had applied the split, and made a blank replica. It could not tell that the id
+   was new, so the replica took the number 2. Its inquiries had both peers store that.
+2. The split arrived and showed the life to be the first. It joined as number 1.
+3. After the kill the next life took 2, found another life stored under it, and moved to 3. That is not one above its closed life, so
+   it was not vouched for, and waited for the emptied disk.
+
+A blank replica cannot join, so its inquiries now announce no life. No condition for joining changed: a replica that needs witnesses
+asks for them one inquiry later. `OneLostDiskTest` stages the case, and fails without the fix.
+
+By the code, a number can still be stored and not used in two ways. A peer that is itself joining takes it from the blank replica's
+report, or a founder fetches a snapshot before it learns that the id is new. Both need a server that was starting as the tablet was made,
+so that case stays on the list, and a rare seed may still meet it.
+
+## A dropped tablet that comes back: not fixed
+
+Seed 3,085,287 of `f978cb1` ends with every tablet ready and one server unhealthy. A table was dropped, and the server destroyed its
+replica. Its log was then damaged, and recovery cut it back to before the tombstone. The replica returned with no rows, and with
+old members whose disks had both been emptied since.
+
+Those two identities never answer, so no peer tells it that the group has ended. It is not blank, so it is never forgotten. And a replica
+without rows reports no table, so the controllers take it for a split's child that they have not heard of, and leave it alone.
+
+No data is at risk, but the server stays unhealthy. The fix would be for the controllers to delete a replica whose id they gave out, and
+which is neither a tablet nor the child of a split in progress. That must rest on facts that stay true under a deposed leader, since a
+wrong deletion destroys a live replica.

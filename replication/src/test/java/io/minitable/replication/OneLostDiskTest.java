@@ -183,6 +183,33 @@ class OneLostDiskTest {
     }
 
     @Test
+    void aFounderThatHeardOfAChildBeforeItAppliedTheSplitIsVouchedForAfterAKill() {
+        groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        third.host.expectNewGroupsFrom(CHILD + 1);
+        world.network().hold(Packets.sentTo(third));
+        world.await(first.group(GROUP).propose(ByteString.copyFromUtf8("split " + CHILD)));
+        groups.write(CHILD, 1);
+        world.network()
+                .release(Packets.carrying(message -> message.getGroupId() == CHILD)
+                        .and(Packets.carrying(message -> message.getGroupId() == GROUP)
+                                .negate()));
+        world.runFor(Duration.ofMillis(300));
+        assertThat(third.group(CHILD).status().lastIndex()).isZero();
+        world.network().release(Packets.carrying(message -> message.getGroupId() == GROUP));
+        world.runFor(Duration.ofMillis(50));
+        world.network().release();
+        groups.awaitSettled(CHILD);
+
+        long index = groups.write(CHILD, 1);
+        groups.nodes.forEach(TestNode::kill);
+        second.wipe();
+        groups.nodes.stream().filter(node -> !node.isUp()).forEach(TestNode::start);
+
+        assertThat(groups.write(CHILD, 1)).isGreaterThan(index);
+    }
+
+    @Test
     void afterALossOfPowerNoDiskCanShowThatItIsCurrent() {
         groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);

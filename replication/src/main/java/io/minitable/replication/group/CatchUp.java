@@ -218,11 +218,13 @@ final class CatchUp<R> {
         if (contact != null) {
             targets.put(contact.getId(), contact);
         }
+        // A blank replica cannot join yet, and its parent's split may still make this life the first.
+        boolean needsWitnesses = !replica.hasJoined() && !log.isBlank();
         GroupMessage inquiry = GroupMessage.newBuilder()
                 .setGroupId(log.groupId())
                 .setInquiry(GroupMessage.Inquiry.newBuilder()
                         .setNonce(nonce)
-                        .setLife(replica.hasJoined() ? 0 : lives.life())
+                        .setLife(needsWitnesses ? lives.life() : 0)
                         .setAppliedIndex(replica.appliedIndex()))
                 .build();
         targets.values().forEach(target -> surroundings.outbox().send(target, inquiry));
