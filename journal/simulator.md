@@ -97,7 +97,8 @@ So we ran 90,000 more, on `f978cb1`. Fourteen failed.
 All three wrong reads followed the making again of a tablet that had "never started". That rested on the argument that no client knows such a tablet, so
 it holds no write. But it can be running, unheard by the controllers, and its ticks told the sample servers that nothing had changed in its keys. Its
 successor's writes then arrived below the frontier, and were dropped for good. The table did get new bands, but the old tablet followed the catalog and fed those too.
-By our reading, `force_tablet` had the same hole if the lost servers came back.
+By our reading, `force_tablet` had the same hole if the lost servers came back unwiped. The list covers a tablet that is replaced by an empty one, and its planned
+children. It cannot cover the lost side of a forced survivor, which has the same id, so the manual's order to wipe them stands.
 
 | option | |
 | --- | --- |

@@ -166,6 +166,11 @@ public final class TabletDirectory {
     void replaceWithEmpty(TabletDescriptor lost, long newId, List<NodeRef> voters) {
         TableTablets table = table(lost.getTableId()).orElseThrow();
         KeySpan keys = table.rangeOf(lost);
+        // It may have split without our hearing of it.
+        requireTablet(lost.getTabletId()).getPlannedSplitsList().stream()
+                .map(TabletEntry.PlannedSplit::getChildId)
+                .filter(childId -> !byId.containsKey(childId))
+                .forEach(table.abandonedIds::add);
         abandon(table, lost);
         addUnstarted(table, newId, keys, voters, lost.getVersion() + FORCED_VERSION_STEP);
         forgetSealedTables();

@@ -116,6 +116,19 @@ class ControlStateTest {
     }
 
     @Test
+    void aTabletThatIsReplacedByAnEmptyOneIsAbandonedWithTheChildrenThatItMayHave() throws Exception {
+        long childId = planSplit();
+
+        apply(ControlCommand.newBuilder()
+                .setForceTablet(ControlCommand.ForceTablet.newBuilder()
+                        .setTabletId(whole.getTabletId())
+                        .setEmptyOn(ControlCommand.NodeSet.newBuilder().addNodes(NODE))));
+
+        assertThat(state.catalog().table(tableId).orElseThrow().descriptor().getAbandonedTabletIdsList())
+                .containsExactlyInAnyOrder(whole.getTabletId(), childId);
+    }
+
+    @Test
     void aSnapshotRestoresEverythingAndOneOfAnotherFormatIsRefused() throws Exception {
         planSplit();
         apply(ControlCommand.newBuilder()
