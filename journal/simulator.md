@@ -110,3 +110,10 @@ Reading then showed a second way, which no seed met: a watermark could be publis
 exact, commit below it. So a table gets no watermark until all its tablets have started. `RemadeTabletTest` stages both, and each case fails without its fix.
 
 The lesson is that a fault of one seed in 30,000 passes a run of 10,000 most of the time. Run 100,000 before a release.
+
+| commit | seeds | wrong answers | blocked or unhealthy |
+| --- | --- | --- | --- |
+| `0aeaf27`, with the fixes above | 100,000 | 0 | 15, not examined |
+| `285adcf`, with [no life announced while blank](one-lost-disk.md#a-number-that-was-announced-and-not-used) | 100,000 | 0 | 2 |
+
+Both of the last follow a dropped table and a damaged log, and end like [the case that is not fixed](one-lost-disk.md#a-dropped-tablet-that-comes-back-not-fixed).
