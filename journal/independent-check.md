@@ -1,16 +1,16 @@
 # The independent check
 
-The check was made five times, each time by a model that had written none of the product. It read the design, the interface and
+The check was made six times, each time by a model that had written none of the product. It read the design, the interface and
 `docs/`, listed what they promise, and tested that on real local clusters. The third check was short: it ran the record and reviewed four commits.
 
-**The fifth check, on `f978cb1`, saw no promise break.** The record passed five fresh seeds, with 120 faults, 501,513 row writes and 20,101
-sample reads. `workload` and `check` passed through 12 more faults, and new probes ran through kills, pauses, drains, and emptied and full disks.
-No run failed, and none was repeated to make it pass. It did not repeat the fourth check's probes, so the list marks what was checked only on
-`ae2a7b0`. [Some promises were not checked](#what-was-not-checked) on either, among them the clock's leap.
+**The sixth check, on `285adcf`, saw no promise break.** The record passed four fresh seeds, with 52 faults, 221,833 row writes and 8,491
+sample reads. `workload` and `check` passed through 9 more faults, and [two new probes](#the-probes-of-the-sixth-check) through 54 rounds.
+One probe run stopped on a mistake in the probe. The check had 16 minutes to run, so it repeated no other probe of the fourth or fifth.
+[Some promises were not checked](#what-was-not-checked) by any, among them the clock's leap.
 
-**`f978cb1` did have a break that this check missed.** Meanwhile the simulator found [wrong sample reads](simulator.md#what-10000-seeds-had-missed)
-in 3 of 90,000 seeds, after a tablet was made again. `0aeaf27` fixes that, and `6a90bc6` an internal error. With both, at `2060b8d`, the record passed one more
-round. No probe was repeated there, and none stages those cases.
+**The fifth check, on `f978cb1`, missed a break.** All its runs passed, but the simulator then found
+[wrong sample reads](simulator.md#what-10000-seeds-had-missed) in 3 of 90,000 seeds, after a tablet was made again. `0aeaf27` fixes that.
+A check of this size is unlikely to meet so rare a fault.
 
 The earlier checks did find breaks, which are kept below. The second found two ways to lose a write, a stale answer that passed for fresh, and
 a node that never became healthy. The third found that one of those fixes was incomplete, and a later review found another lost write. All have fixes.
@@ -66,9 +66,24 @@ that folds and shard switches happen meanwhile. The seed fixes choices, not timi
 | A read does not wait for its connection's earlier watermark. | Caught in one round. |
 | The client sends a key that is still in flight. | **Missed** while the repeated writes were all given at once. Now they are given while a burst waits, and one round caught it. |
 
-### The probes of the fifth check
+### The probes of the sixth check
 
 Probes are not committed, and no bugs were planted to test them.
+
+| probe | what it does | result on `285adcf` |
+| --- | --- | --- |
+| workload | The fifth check's, with seed 711, for 300 s. Five times a laggard's leader lost its disk. One node of each role was killed, paused and emptied, once each, and everything was killed once. | `check` passed 350,041 writes, 3,084 estimates, 528 listings and 3,612 watermarks and ages. The audit found no mismatch in 122,725 rows. |
+| given up | Seed 722, on five tablet servers with `controller.repair_after=3s`. A round runs `CREATE TABLE`, `create_sample` and another table's `TRUNCATE` together, under inserts and sample reads. Two or three servers are paused for 5 to 8 s, from 0.1 s before to 0.3 s after those begin. | In 38 rounds the controllers logged 76 times that they were making a tablet again. There were 90,537 acknowledged inserts. All 76 comparisons and 2,789 sample reads agreed. |
+| splits | Seed 731, on three tablet servers under inserts. One is killed, and three splits are made while it starts or as soon as it answers. Within 1.5 s of the cluster being whole, everything is killed and another tablet server's disk is emptied. | In all 16 rounds it became whole unaided, at most 13 s after `cluster start` returned. There were 25,796 acknowledged inserts. All 16 comparisons and 1,341 sample reads agreed. |
+
+A comparison follows each round, for each table. The source must have every insert that was acknowledged after the last `TRUNCATE`, none from before it
+and none that was refused. The 100% sample must equal the source, and an audit must find no mismatch. A sample read that began after the `TRUNCATE`
+must have the count and sum of the source's rows up to its watermark.
+
+Seed 721 of "given up" stopped in its first round, because the probe did not expect a NULL from `minitable_watermark()`. A small table that has
+no sample yet is [read from the source](../docs/analysts.md), with no watermark. The probe now counts such reads and does not judge them. Seed 722 had 14, at most one for each new table.
+
+### The probes of the fifth check
 
 | probe | what it does | faults |
 | --- | --- | --- |
@@ -92,8 +107,8 @@ include a rolling restart.
 
 ## The promises
 
-This is the list as of `f978cb1`. "Record" is `PromisesTest`, which ran on that commit. So did the probes in the first table.
-**In the other three tables, all but the record ran only on `ae2a7b0`.** A plain "probe" is a statement whose answer is compared with
+This is the list as of `f978cb1`. "Record" is `PromisesTest`, which ran on that commit and on `285adcf`, as did the workload.
+**The first table's other probes ran only on `f978cb1`, and those of the other three only on `ae2a7b0`.** A plain "probe" is a statement whose answer is compared with
 the documents, the source or PostgreSQL, with no fault unless one is named.
 
 ### Probed on `f978cb1`
@@ -178,8 +193,9 @@ the documents, the source or PostgreSQL, with no fault unless one is named.
 | `6d88041` | 301, 302 | 36 | 129,401 | 3,289 | 4,945 | **Passed**, in two rounds each. No probes were run. |
 | `41e3ce1` | 401, 402 | | | | | Passed, in two rounds each. |
 | `ae2a7b0` | 501, 502, 503, 504 | 82 | 426,772 | 11,464 | 18,243 | **Passed**, in three, three, one and two rounds. |
-| **`f978cb1`** | 601 to 605 | 120 | 501,513 | 13,828 | 20,101 | **Passed**, the first three in three rounds and the others in two. |
+| `f978cb1` | 601 to 605 | 120 | 501,513 | 13,828 | 20,101 | **Passed**, the first three in three rounds and the others in two. |
 | `2060b8d` | 606 | 8 | 47,605 | 1,416 | 1,312 | Passed, in one round. |
+| **`285adcf`** | 701 to 704 | 52 | 221,833 | 6,122 | 8,491 | **Passed**, the first two in two rounds and the others in one. |
 
 On `b045ae6`, all 1,450 comparisons of the probes agreed. `workload` ran at 4,000 mutations a second through a kill, a pause of both sample
 servers and two emptied disks. `check` passed its 780,047 writes and 3,765 watermarks, and the slowest write took 1.0 s.
@@ -191,6 +207,22 @@ showed a fault: a `drain_node` that was still waiting set its drain again at eac
 
 On `f978cb1` the test ran unchanged. Up to five clusters shared 20 cores, and briefly a sixth, at a load average that passed 120, so the
 times above say nothing about speed. In the workload, 526 answers were refused, failed or stale, and the slowest write took 39 s.
+
+On `285adcf` it also ran unchanged. Five clusters shared 16 cores, at a load average that reached 140. In the workload, 970 answers were refused,
+failed or stale, and the slowest write took 80 s. The two survivors of a lost leader served after 3.2 to 7.1 s four times, and once after 44 s.
+Their logs show them fetching 23 snapshots from each other throughout that time, with pauses of at most 6 s.
+
+## What the sixth check's review found
+
+The changes were only read. Their tests were not run with the fixes taken out.
+
+| commit | finding |
+| --- | --- |
+| `0aeaf27`, abandoned tablets | No fault. One command writes the new bands and the list, and the forwarder takes both from one descriptor. An abandoned tablet with an older catalog can feed only the old bands. `TRUNCATE` clears the list, but its table has a new id. |
+| `0aeaf27`, the watermark's wait | No fault. The wait is skipped only if a band is ready, and both `TRUNCATE` and making a tablet again replace all bands. A tablet never stops counting as started, and a late record names bands that no longer exist. |
+| `285adcf`, planned children | No fault in making a tablet again, since one that has not started holds no write. With `force_tablet`, the replicas of a child that the controllers never heard of are now deleted if their servers return. The operator has accepted the loss of those keys. |
+| `907467a`, a blank replica announces no life | No fault. Peers store nothing for life 0. A member still counts as heard only once it has stored this life's number and nonce, and a blank replica cannot join, so it promises nothing unwitnessed. |
+| `6a90bc6`, a closed snapshot | No fault. Only a closed store's error becomes `57P03`. It stays an error, so a receiver cannot take it for the snapshot's end. |
 
 ## What the fifth check's review found
 
@@ -308,16 +340,19 @@ work. The run had no write stall in RocksDB, and the stall was not reproduced, s
 
 ## What was not checked
 
-These were checked on an earlier commit, and not on `f978cb1`:
+These were checked on an earlier commit, and not on `285adcf`:
 
 | check | what |
 | --- | --- |
 | first | Dates that are an hour off, by libfaketime. `read_at` after 113 s at the default retention. A paused gateway during `ADD COLUMN`. |
 | second | `demo`. Panels of extreme values. Random patterns. `minitable_stale()` in a slow query. A connection that reads a stuck table after a fresh one. |
 | fourth, on `ae2a7b0` | Every probe in the tables of writes, reads and operations. Among them are batches and pipelines, ordered Java writes, panels and scans beside PostgreSQL, bounds, the hash's vectors, `force_tablet`, the rolling restart, cancelling, and TLS and users. |
+| fifth, on `f978cb1` | The probes of counters, loads and queries. They cover functions in writes, kept plans, `COPY` and `import`, full disks, and drains that wait. |
 
 No independent check has covered these. [guarantees.md](../docs/guarantees.md#how-it-is-tested) names the project's own tests.
 
+- The very instants that `0aeaf27`, `907467a` and `6a90bc6` fix. The sixth check's probes aim at the first two, but were not run on `f978cb1`, so
+  they are not known to catch those bugs. No probe reset a store under a snapshot, or forced a tablet with a planned child.
 - Network partitions, other than paused processes, and power loss. `kill -9` keeps unsynced writes, so a missing fsync
   would pass here.
 - The clock's leap, but for the review's probe above. The fourth check's tablet counted on by 0.8 s, but the date had passed that when the
