@@ -70,7 +70,7 @@ public final class EngineSession implements AutoCloseable {
                 return opener.run();
             } catch (SQLException e) {
                 rollBack();
-                throw String.valueOf(e.getMessage()).endsWith("Invalid result set")
+                throw String.valueOf(e.getMessage()).matches("([A-Za-z ]+ Error: )?Invalid result set")
                         ? recoverFailure(sql, parameters)
                         : e;
             }

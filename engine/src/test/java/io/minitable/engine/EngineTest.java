@@ -1,5 +1,6 @@
 package io.minitable.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,29 @@ class EngineTest {
             """)
     void errorsCarryPostgresStates(String state, String sql) {
         assertFails(state, () -> drain(sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Attempting to execute an unsuccessful or closed pending query result Error: IO Error: Could not read",
+                "x pending query result Error: corrupt",
+                "pending query result Error: Invalid Input Error: 54000: mine",
+                "x' to INTERVAL\n",
+                "overflow, out of range\nIO Error: No space left on device",
+                "could not allocate: Invalid result set"
+            })
+    void aValueThatLooksLikeAnErrorDoesNotChooseTheState(String value) {
+        for (int row : new int[] {0, 1_000_000}) {
+            String rows = " FROM (SELECT CASE WHEN i = %d THEN %s END AS v FROM range(1000001) AS t(i))"
+                    .formatted(row, Sql.text(value));
+
+            assertFails("22P02", () -> drain("SELECT v::INTEGER" + rows));
+            assertFails("22P02", () -> drain("SELECT v::UUID" + rows));
+            assertFails("22P02", () -> drain("SELECT v::INTEGER[]" + rows));
+            assertFails("22007", () -> drain("SELECT v::DATE" + rows));
+            assertFails("2201B", () -> drain("SELECT regexp_matches('a', '(' || v)" + rows));
+        }
     }
 
     @Test

@@ -77,13 +77,33 @@ public final class DuckDbShard implements ShardStore {
         session.spillBeyond(workshop.memoryBytes());
     }
 
-    /** Tells the store of a read's failure. If that shows it to be damaged, the answer is that it is unavailable. */
+    /**
+     * Tells the store of a read's failure. One that hints at damage may as well come from a spill file, so the store reads
+     * its own tables. Only if that fails too is it damaged, and the answer is then that it is unavailable.
+     */
     public MinitableException judge(MinitableException failure) {
-        if (!failure.is(SqlState.DATA_CORRUPTED) && !failure.is(SqlState.IO_ERROR)) {
-            return failure;
+        return hintsAtDamage(failure) && failsOwnCheck()
+                ? SqlState.UNAVAILABLE.error("a sample replica is damaged and will be rebuilt: " + failure.getMessage())
+                : failure;
+    }
+
+    private static boolean hintsAtDamage(MinitableException failure) {
+        return failure.is(SqlState.DATA_CORRUPTED) || failure.is(SqlState.IO_ERROR);
+    }
+
+    private boolean failsOwnCheck() {
+        for (Band band : bands.values()) {
+            try (EngineSession session = workshop.engine().session()) {
+                if (!damaged) {
+                    session.queryAll("SELECT bit_xor(hash(COLUMNS(*))) FROM " + band.base());
+                }
+            } catch (MinitableException failure) {
+                if (hintsAtDamage(failure)) {
+                    markDamaged(failure);
+                }
+            }
         }
-        markDamaged(failure);
-        return SqlState.UNAVAILABLE.error("a sample replica is damaged and will be rebuilt: " + failure.getMessage());
+        return damaged;
     }
 
     private void markDamaged(RuntimeException cause) {

@@ -187,6 +187,15 @@ class StoreTest {
     }
 
     @Test
+    void aQuerysFailureAloneDoesNotMakeTheStoreDamaged() {
+        replica.churn(10);
+        MinitableException ofSpillFile = SqlState.IO_ERROR.error("Could not read a temporary file");
+
+        assertThat(replica.shard.judge(ofSpillFile)).isSameAs(ofSpillFile);
+        assertThat(replica.shard.damaged()).isFalse();
+    }
+
+    @Test
     void aCorruptFileIsRefusedAndCanBeRebuilt() throws IOException {
         replica.shard.close();
         Path file = shardFolder("first").resolve("rows.db");

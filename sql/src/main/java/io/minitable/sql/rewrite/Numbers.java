@@ -136,7 +136,7 @@ public final class Numbers {
 
     public static boolean isOverflow(MinitableException failure) {
         return failure.is(SqlState.NUMERIC_OUT_OF_RANGE)
-                && String.valueOf(failure.getMessage()).contains(OVERFLOW);
+                && failure.getMessage().equals(OVERFLOW);
     }
 
     private static @Nullable Number requireFinite(@Nullable Number total) {
