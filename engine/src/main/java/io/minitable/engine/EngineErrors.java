@@ -96,7 +96,9 @@ final class EngineErrors {
         if (raised.matches()) {
             return new MinitableException(new SqlState(raised.group(1)), raised.group(2), null, failure);
         }
-        String ownWords = OF_STORAGE.matcher(line).lookingAt() ? line : FROM_FIRST_QUOTE.matcher(line).replaceFirst("");
+        String ownWords = OF_STORAGE.matcher(line).lookingAt()
+                ? line
+                : FROM_FIRST_QUOTE.matcher(line).replaceFirst("");
         for (Rule rule : RULES) {
             if (rule.pattern().matcher(ownWords).lookingAt()) {
                 return new MinitableException(

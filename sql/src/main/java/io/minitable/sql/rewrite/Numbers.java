@@ -135,8 +135,7 @@ public final class Numbers {
     }
 
     public static boolean isOverflow(MinitableException failure) {
-        return failure.is(SqlState.NUMERIC_OUT_OF_RANGE)
-                && failure.getMessage().equals(OVERFLOW);
+        return failure.is(SqlState.NUMERIC_OUT_OF_RANGE) && failure.getMessage().equals(OVERFLOW);
     }
 
     private static @Nullable Number requireFinite(@Nullable Number total) {

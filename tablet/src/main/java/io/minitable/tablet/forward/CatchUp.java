@@ -71,6 +71,9 @@ final class CatchUp {
     private DeliveryDraft read(TabletView view, Feed feed, KeyRange keys, long from) {
         try (view) {
             Changes changes = view.changes(keys, feed.hashes(), from, context.messageBytes());
+            if (changes.to() == from && from < view.at()) {
+                feed.cannotSend(from + 1);
+            }
             DeliveryDraft draft = new DeliveryDraft();
             draft.add(feed, keys, changes);
             return draft;

@@ -25,6 +25,9 @@ final class Feed {
     /** Bulk messages acknowledged since the live one was sent, of which its answer may know nothing. */
     private final List<Advance> overtaking = new ArrayList<>();
 
+    /** The changes at this timestamp are too large to send, so a frontier below it needs a snapshot. */
+    private volatile long unsendable = NOTHING;
+
     record Id(long tableId, long tabletId, long shardId, long bandId) {}
 
     /**
@@ -63,7 +66,7 @@ final class Feed {
         if (completeFrom.isEmpty()) {
             return Optional.empty();
         }
-        long storedFrom = completeFrom.getAsLong();
+        long storedFrom = Math.max(completeFrom.getAsLong(), Math.min(unsendable, tablet.last()));
         long recentFrom = Math.clamp(tablet.tailFrom(), storedFrom, tablet.last());
         return tablet.range().intersection(firstKeys).map(keys -> new Source(tablet, keys, storedFrom, recentFrom));
     }
@@ -98,6 +101,11 @@ final class Feed {
             }
         }
         return lowest < below ? OptionalLong.of(lowest) : OptionalLong.empty();
+    }
+
+    /** Any thread may call this. */
+    void cannotSend(long timestamp) {
+        unsendable = timestamp;
     }
 
     void liveSent() {

@@ -24,6 +24,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Proposer {
     private static final int ENTRY_BYTES = 512 << 10;
+
+    /** The changes of one timestamp are forwarded in one message. */
+    private static final int TIMESTAMP_BYTES = 1 << 20;
+
     private static final int WRITE_ENTRIES_IN_FLIGHT = 4;
     private static final int ENTRIES_IN_FLIGHT = 2 * WRITE_ENTRIES_IN_FLIGHT;
 
@@ -127,7 +131,7 @@ public final class Proposer {
     }
 
     private void proposeWrites() {
-        TabletCommand.Builder command = TabletCommand.newBuilder();
+        TabletCommand.Builder command = TabletCommand.newBuilder().setTimestampBytes(TIMESTAMP_BYTES);
         List<Waiting> packed = new ArrayList<>();
         int bytes = 0;
         while (bytes < ENTRY_BYTES && !waiting.isEmpty()) {

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the changes that were asked for, in any order, within a budget. Past the budget it gives up the newest
- * timestamp, and always a whole one, so what remains is still all the changes up to {@link #to}.
+ * timestamp, and always a whole one, so what remains is still all the changes up to {@link #to}. It keeps the oldest
+ * timestamp unless no message could hold that, and then nothing remains.
  */
 final class ChangeCollector {
     private static final int OVERHEAD_BYTES = 32;
+
+    /** Only an entry without {@code timestamp_bytes} can put this much at one timestamp. */
+    private static final int MAX_TIMESTAMP_BYTES = 16 << 20;
 
     private final KeyRange keys;
     private final HashBand band;
@@ -62,7 +66,7 @@ final class ChangeCollector {
         }
         byTimestamp.computeIfAbsent(change.timestamp(), _ -> new ArrayList<>()).add(change);
         bytes += bytesOf(change);
-        while (bytes > maxBytes && byTimestamp.size() > 1) {
+        while (bytes > maxBytes && (byTimestamp.size() > 1 || bytes > MAX_TIMESTAMP_BYTES)) {
             to = byTimestamp.lastKey() - 1;
             for (Change dropped : byTimestamp.pollLastEntry().getValue()) {
                 bytes -= bytesOf(dropped);

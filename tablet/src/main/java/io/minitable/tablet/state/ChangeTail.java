@@ -27,14 +27,21 @@ final class ChangeTail {
     void add(Change change) {
         changes.addLast(change);
         bytes += ChangeCollector.bytesOf(change);
+        while (bytes > MAX_BYTES) {
+            dropOldest();
+        }
     }
 
     void trim(long last) {
-        while (!changes.isEmpty() && (bytes > MAX_BYTES || changes.getFirst().timestamp() < last - MAX_AGE_MICROS)) {
-            Change dropped = changes.removeFirst();
-            bytes -= ChangeCollector.bytesOf(dropped);
-            from = dropped.timestamp();
+        while (!changes.isEmpty() && changes.getFirst().timestamp() < last - MAX_AGE_MICROS) {
+            dropOldest();
         }
+    }
+
+    private void dropOldest() {
+        Change dropped = changes.removeFirst();
+        bytes -= ChangeCollector.bytesOf(dropped);
+        from = Math.max(from, dropped.timestamp());
     }
 
     /** Readers filter by key, so both halves of a split may keep all of it. */

@@ -1,12 +1,15 @@
 package io.minitable.tablet.state;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Mutation;
+import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.UnfinishedWrites;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.StoredRow;
@@ -17,24 +20,41 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Works out what the requests of one log entry change. Each request sees those before it, though none is stored yet. */
+/**
+ * Works out what the requests of one log entry change. Each request sees those before it, though none is stored yet.
+ *
+ * <p>A small entry can touch gigabytes of rows, so only its first changes are held. Of the others it keeps the mutation and
+ * the timestamp, from which {@link ChangeWriter} makes them again.
+ */
 final class EntryWrites {
     private final RowsBefore stored;
     private final KeyRange range;
-
     private final RetryRecords retries;
     private final long proposed;
+    private final long timestampBytes;
     private final List<Change> changes = new ArrayList<>();
-    private final Map<Key, Change> latest = new HashMap<>();
+    private final List<UnfinishedWrites.Write> unfinished = new ArrayList<>();
+    private final Map<Key, Draft> latest = new HashMap<>();
+    private long heldBytes;
     private long last;
 
-    EntryWrites(RowsBefore stored, KeyRange range, RetryRecords retries, long last, long proposed) {
+    /**
+     * A key's row after the mutations so far.
+     *
+     * @param cells null if the row is gone
+     * @param patchesStored whether the cells are only a patch, to be merged into the stored row
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Shared with a change, and never written to.
+    private record Draft(long timestamp, byte @Nullable [] cells, boolean patchesStored) {}
+
+    EntryWrites(RowsBefore stored, KeyRange range, RetryRecords retries, long last, TabletCommand command) {
         this.stored = stored;
         this.range = range;
 
         this.retries = retries;
         this.last = last;
-        this.proposed = proposed;
+        this.proposed = command.getProposedTimestamp();
+        this.timestampBytes = command.getTimestampBytes() == 0 ? Long.MAX_VALUE : command.getTimestampBytes();
     }
 
     /** The tablet's timestamp after the requests so far. */
@@ -45,6 +65,11 @@ final class EntryWrites {
     /** In order. Only one that is captured is sure to have its row before. */
     List<Change> changes() {
         return changes;
+    }
+
+    /** Those that come after the {@link #changes}. */
+    List<UnfinishedWrites.Write> unfinished() {
+        return unfinished;
     }
 
     WriteResult apply(WriteRequest write) {
@@ -75,7 +100,8 @@ final class EntryWrites {
     }
 
     private WriteResult applyNew(WriteRequest write, List<Key> keys, Map<Integer, Long> earlier) {
-        int firstChange = changes.size();
+        var undo = new Undo();
+        long bytesAtTimestamp = 0;
         long seen = Overrun.carriedBy(write);
         long timestamp = Math.max(proposed, Math.max(last, seen) + 1);
         List<Long> results = new ArrayList<>(keys.size());
@@ -86,11 +112,19 @@ final class EntryWrites {
                 result = 0L;
             } else if (result == null) {
                 timestamp += i > 0 && write.getOrder() != WriteRequest.Order.TOGETHER ? 1 : 0;
+                if (bytesAtTimestamp >= timestampBytes) {
+                    timestamp++;
+                    bytesAtTimestamp = 0;
+                }
                 Change change = evaluate(mutation, keys.get(i), timestamp);
-                if (change != null && !add(change)) {
-                    discardFrom(firstChange);
-                    return new WriteResult.Refused(SqlState.LIMIT_EXCEEDED.error("the update would make row ("
-                            + change.key() + ") larger than " + RowValue.MAX_BYTES + " bytes"));
+                if (change != null) {
+                    if (change.after() != null && change.after().value().length > RowValue.MAX_BYTES) {
+                        undo.run();
+                        return new WriteResult.Refused(SqlState.LIMIT_EXCEEDED.error("the update would make row ("
+                                + change.key() + ") larger than " + RowValue.MAX_BYTES + " bytes"));
+                    }
+                    undo.note(change.key(), add(mutation, change));
+                    bytesAtTimestamp += stored.isCaptured(change.hash()) ? ChangeCollector.bytesOf(change) : 0;
                 }
                 result = change == null ? 0 : change.timestamp();
                 timestamp = Math.max(timestamp, result);
@@ -105,19 +139,29 @@ final class EntryWrites {
     /** The change that the mutation makes, or null if its condition does not hold. */
     private @Nullable Change evaluate(Mutation mutation, Key key, long requestTimestamp) {
         long hash = key.hash();
-        Change pending = latest.get(key);
-        StoredRow before = pending != null ? pending.after() : stored.find(mutation, key, hash);
+        Draft pending = latest.get(key);
+        StoredRow before = pending != null ? rowOf(pending, key, hash) : stored.find(mutation, key, hash);
         if (!holds(mutation, before)) {
             return null;
         }
         // A key has at most one change at a timestamp.
         long timestamp =
                 pending != null && pending.timestamp() == requestTimestamp ? requestTimestamp + 1 : requestTimestamp;
-        ByteString value = Mutations.isPatch(mutation) && before != null
-                ? RowValue.merge(UnsafeByteOperations.unsafeWrap(before.value()), mutation.getValue())
-                : mutation.getValue();
-        StoredRow after = Mutations.removes(mutation) ? null : new StoredRow(key, timestamp, value.toByteArray());
-        return new Change(key, hash, timestamp, before, after);
+        return new Change(key, hash, timestamp, before, Mutations.rowAfter(mutation, key, timestamp, before));
+    }
+
+    private @Nullable StoredRow rowOf(Draft draft, Key key, long hash) {
+        byte[] cells = draft.cells();
+        if (cells == null) {
+            return null;
+        }
+        return new StoredRow(
+                key, draft.timestamp(), draft.patchesStored() ? merge(stored.valueOf(key, hash), cells) : cells);
+    }
+
+    private static byte[] merge(byte[] row, byte[] patch) {
+        return RowValue.merge(UnsafeByteOperations.unsafeWrap(row), UnsafeByteOperations.unsafeWrap(patch))
+                .toByteArray();
     }
 
     private static boolean holds(Mutation mutation, @Nullable StoredRow before) {
@@ -133,18 +177,52 @@ final class EntryWrites {
         };
     }
 
-    private boolean add(Change change) {
-        if (change.after() != null && change.after().value().length > RowValue.MAX_BYTES) {
-            return false;
+    /** Returns the draft that it replaces. */
+    private @Nullable Draft add(Mutation mutation, Change change) {
+        Draft draft = new Draft(
+                change.timestamp(),
+                change.after() == null ? null : change.after().value(),
+                false);
+        if (heldBytes < ChangeWriter.BATCH_BYTES) {
+            changes.add(change);
+            heldBytes += ChangeCollector.bytesOf(change);
+            return latest.put(change.key(), draft);
         }
-        changes.add(change);
-        latest.put(change.key(), change);
-        return true;
+        unfinished.add(UnfinishedWrites.Write.newBuilder()
+                .setMutation(mutation)
+                .setTimestamp(change.timestamp())
+                .build());
+        Draft earlier = latest.get(change.key());
+        if (Mutations.isPatch(mutation) && change.before() != null && (earlier == null || earlier.patchesStored())) {
+            byte[] patch = mutation.getValue().toByteArray();
+            draft = new Draft(
+                    change.timestamp(), earlier == null ? patch : merge(requireNonNull(earlier.cells()), patch), true);
+        }
+        return latest.put(change.key(), draft);
     }
 
-    private void discardFrom(int firstChange) {
-        changes.subList(firstChange, changes.size()).clear();
-        latest.clear();
-        changes.forEach(change -> latest.put(change.key(), change));
+    /** Takes back what one request has added. */
+    private final class Undo {
+        private final int changeCount = changes.size();
+        private final int unfinishedCount = unfinished.size();
+        private final long bytes = heldBytes;
+        private final Map<Key, Draft> replaced = new HashMap<>();
+        private final List<Key> added = new ArrayList<>();
+
+        void note(Key key, @Nullable Draft earlier) {
+            if (earlier == null) {
+                added.add(key);
+            } else {
+                replaced.putIfAbsent(key, earlier);
+            }
+        }
+
+        void run() {
+            changes.subList(changeCount, changes.size()).clear();
+            unfinished.subList(unfinishedCount, unfinished.size()).clear();
+            heldBytes = bytes;
+            latest.putAll(replaced);
+            added.forEach(latest::remove);
+        }
     }
 }

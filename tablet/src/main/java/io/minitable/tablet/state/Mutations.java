@@ -1,6 +1,12 @@
 package io.minitable.tablet.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.minitable.core.Key;
+import io.minitable.core.RowValue;
 import io.minitable.protocol.Mutation;
+import io.minitable.tablet.api.StoredRow;
+import org.jspecify.annotations.Nullable;
 
 /** What the kinds of mutation have in common. */
 public final class Mutations {
@@ -14,6 +20,14 @@ public final class Mutations {
     /** Whether its value is merged into the stored one. */
     static boolean isPatch(Mutation mutation) {
         return mutation.getKind() == Mutation.Kind.UPDATE || mutation.getKind() == Mutation.Kind.UPSERT;
+    }
+
+    /** The row that it leaves, given that its condition holds. */
+    static @Nullable StoredRow rowAfter(Mutation mutation, Key key, long timestamp, @Nullable StoredRow before) {
+        ByteString value = isPatch(mutation) && before != null
+                ? RowValue.merge(UnsafeByteOperations.unsafeWrap(before.value()), mutation.getValue())
+                : mutation.getValue();
+        return removes(mutation) ? null : new StoredRow(key, timestamp, value.toByteArray());
     }
 
     /** Whether it does the same whatever is stored. */

@@ -11,6 +11,7 @@ import io.minitable.tablet.storage.StoreReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,12 @@ final class RowsBefore {
         return captureThreshold.isPresent() && Long.compareUnsigned(hash, captureThreshold.getAsLong()) <= 0;
     }
 
+    boolean needsValue(Mutation mutation, long hash) {
+        return Mutations.isPatch(mutation) || isCaptured(hash);
+    }
+
     private Need need(Mutation mutation, long hash) {
-        if (Mutations.isPatch(mutation) || isCaptured(hash)) {
+        if (needsValue(mutation, hash)) {
             return Need.VALUE;
         }
         return Mutations.isBlind(mutation) ? Need.NOTHING : Need.TIMESTAMP;
@@ -60,6 +65,11 @@ final class RowsBefore {
         return row != null && (need == Need.TIMESTAMP || row.hasValue())
                 ? new StoredRow(key, row.getCommitTimestamp(), row.getValue().toByteArray())
                 : Rows.get(store, tableId, key, hash);
+    }
+
+    /** The value of a row that is known to be stored. */
+    byte[] valueOf(Key key, long hash) {
+        return Objects.requireNonNull(Rows.get(store, tableId, key, hash)).value();
     }
 
     /** What a leader should put in the entry for this mutation, if anything. */

@@ -9,7 +9,8 @@ final class StateKeys {
     private static final byte RECORD = 0;
     private static final byte PROGRESS = 1;
     private static final byte CLIENT = 2;
-    private static final byte END = 3;
+    private static final byte UNFINISHED = 3;
+    private static final byte END = 4;
 
     static final Span ALL = new Span(Space.STATE, new byte[0], key(-1L, END));
 
@@ -23,6 +24,10 @@ final class StateKeys {
         return key(tabletId, PROGRESS);
     }
 
+    static byte[] unfinished(long tabletId) {
+        return key(tabletId, UNFINISHED);
+    }
+
     static byte[] client(long tabletId, long clientId) {
         return ByteBuffer.allocate(2 * Long.BYTES + 1)
                 .putLong(tabletId)
@@ -32,7 +37,7 @@ final class StateKeys {
     }
 
     static Span clients(long tabletId) {
-        return new Span(Space.STATE, key(tabletId, CLIENT), key(tabletId, END));
+        return new Span(Space.STATE, key(tabletId, CLIENT), key(tabletId, UNFINISHED));
     }
 
     static Span everything(long tabletId) {

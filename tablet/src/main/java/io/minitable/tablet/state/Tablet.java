@@ -13,7 +13,6 @@ import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
-import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.Batch;
@@ -59,7 +58,9 @@ public final class Tablet {
     /** The tablet whose rows and retry records, if it has any, are in the store. */
     static Tablet open(Store store, TabletRecord record, TabletProgress progress) {
         RetryRecords retries = RetryRecords.load(store, record.getTabletId(), progress.getRetryHorizon());
-        return new Tablet(store, record, progress, retries, new ChangeTail(progress.getLast()));
+        var tail = new ChangeTail(progress.getLast());
+        new ChangeWriter(store, record, new RowsBefore(store, record, List.of()), tail).recover();
+        return new Tablet(store, record, progress, retries, tail);
     }
 
     public static MinitableException sealedError() {
@@ -67,14 +68,14 @@ public final class Tablet {
     }
 
     /**
-     * Applies one entry as one batch. After an exception the tablet must not be used again.
+     * Applies one entry, all or none of which survives a crash. After an exception the tablet must not be used again.
      *
      * @param members the group's members at this entry, who found the child of a split
      */
     public Applied apply(long index, TabletCommand command, Supplier<GroupMembers> members) {
         Formats.requireKnown(command.getFormatVersion(), "a log entry of tablet " + id());
         RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList());
-        EntryWrites writes = new EntryWrites(stored, range, retries, last, command.getProposedTimestamp());
+        EntryWrites writes = new EntryWrites(stored, range, retries, last, command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
         for (WriteRequest write : command.getWritesList()) {
             results.add(record.getSealed() ? new WriteResult.Refused(sealedError()) : writes.apply(write));
@@ -84,15 +85,7 @@ public final class Tablet {
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged = command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
-        store.write(batch -> {
-            for (Change change : writes.changes()) {
-                Rows.write(batch, tableId(), change);
-                // Erasing a row that was not there changes no sample.
-                if (stored.isCaptured(change.hash()) && (change.before() != null || change.after() != null)) {
-                    ChangeLog.write(batch, before, change);
-                    tail.add(change);
-                }
-            }
+        new ChangeWriter(store, before, stored, tail).write(writes, batch -> {
             if (recordChanged) {
                 saveRecord(batch);
             }
