@@ -6,6 +6,7 @@ import io.minitable.lab.check.Checker;
 import io.minitable.lab.check.Verdict;
 import io.minitable.lab.report.Measurements;
 import io.minitable.lab.workload.Plan;
+import io.minitable.lab.workload.Run;
 import io.minitable.lab.workload.Target;
 import io.minitable.lab.workload.Workload;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.sql.SQLException;
 public final class RecordedLoad implements AutoCloseable {
     private final Path history;
     private final Workload workload;
-    private final Workload.Run run;
+    private final Run run;
     private boolean running = true;
 
     /** Makes and fills the table, and starts the writers and the analysts. */

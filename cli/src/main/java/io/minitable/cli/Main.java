@@ -4,6 +4,7 @@ import io.minitable.cli.cluster.ClusterCommand;
 import io.minitable.cli.demo.DemoCommand;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.lab.check.CheckCommand;
+import io.minitable.lab.corpus.PanelsCommand;
 import io.minitable.lab.failures.FailureBenchCommand;
 import io.minitable.lab.features.FeatureBenchCommand;
 import io.minitable.lab.history.ExcerptCommand;
@@ -33,6 +34,7 @@ public final class Main {
             CertsCommand.class,
             ImportCommand.class,
             WorkloadCommand.class,
+            PanelsCommand.class,
             ReportCommand.class,
             CheckCommand.class,
             ExcerptCommand.class,

@@ -10,6 +10,7 @@ import io.minitable.lab.check.Verdict;
 import io.minitable.lab.history.ExcerptCommand;
 import io.minitable.lab.report.Measurements;
 import io.minitable.lab.workload.Plan;
+import io.minitable.lab.workload.Run;
 import io.minitable.lab.workload.Target;
 import io.minitable.lab.workload.Workload;
 import io.minitable.node.Commands;
@@ -51,8 +52,8 @@ class MainJobTest {
         first.create();
         first.load();
         second.load();
-        try (Workload.Run run = first.start();
-                Workload.Run other = second.start()) {
+        try (Run run = first.start();
+                Run other = second.start()) {
             await().atMost(TestCluster.PATIENCE)
                     .until(() -> Stream.of(run, other)
                             .allMatch(each -> each.measurements()

@@ -6,6 +6,7 @@ import io.minitable.lab.check.Verdict;
 import io.minitable.lab.report.Measurements;
 import io.minitable.lab.report.Report;
 import io.minitable.lab.workload.Plan;
+import io.minitable.lab.workload.Run;
 import io.minitable.lab.workload.Target;
 import io.minitable.lab.workload.Workload;
 import io.minitable.node.RoleName;
@@ -69,7 +70,7 @@ public final class FailureBenchCommand implements Callable<Integer> {
         Workload workload = new Workload(target, plan, historyDir);
         workload.create();
         workload.load();
-        try (Workload.Run run = workload.start();
+        try (Run run = workload.start();
                 Connection connection = target.connect(PATIENCE);
                 Statement sql = connection.createStatement()) {
             rest(warmUpSeconds);
@@ -83,7 +84,7 @@ public final class FailureBenchCommand implements Callable<Integer> {
         return verdict.passed() ? 0 : 1;
     }
 
-    private void strike(LocalCluster cluster, Workload.Run run, Statement sql)
+    private void strike(LocalCluster cluster, Run run, Statement sql)
             throws IOException, SQLException, InterruptedException {
         List<LocalNode> samples = cluster.nodes(RoleName.SAMPLE);
         measure("no fault", run, () -> rest(phaseSeconds));
@@ -145,7 +146,7 @@ public final class FailureBenchCommand implements Callable<Integer> {
         Thread.sleep(Duration.ofSeconds(seconds));
     }
 
-    private static void measure(String phase, Workload.Run run, Step step)
+    private static void measure(String phase, Run run, Step step)
             throws IOException, SQLException, InterruptedException {
         run.restartMeasurements();
         long startNanos = System.nanoTime();

@@ -28,7 +28,7 @@ final class Comparison {
     }
 
     String line(String name, Measurements run) {
-        SortedMap<Long, Histogram> active = run.bySecond(Measurements.WRITE);
+        SortedMap<Long, Histogram> active = run.bySecond("");
         // The first and the last second are cut short, so together they count as one.
         double seconds = active.isEmpty() ? Double.NaN : Math.max(1, active.lastKey() - active.firstKey());
         Histogram writes = run.total(Measurements.WRITE);

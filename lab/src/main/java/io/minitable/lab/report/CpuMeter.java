@@ -5,13 +5,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Counts the CPU time that this process and a local cluster's use from now on. That of a process which dies is lost. */
 public final class CpuMeter {
     private final List<LocalNode> nodes;
     private final Map<Long, Duration> atStart = new HashMap<>();
 
-    private final Duration ownAtStart = used(ProcessHandle.current());
+    private final Duration ownAtStart = ownUse();
 
     public CpuMeter(List<LocalNode> nodes) {
         this.nodes = nodes;
@@ -20,8 +21,7 @@ public final class CpuMeter {
 
     public void addTo(Measurements measurements) {
         measurements.count(
-                Measurements.GENERATOR_CPU_MILLIS,
-                used(ProcessHandle.current()).minus(ownAtStart).toMillis());
+                Measurements.GENERATOR_CPU_MILLIS, ownUse().minus(ownAtStart).toMillis());
         for (LocalNode node : nodes) {
             node.process()
                     .ifPresent(process -> measurements.count(
@@ -32,7 +32,15 @@ public final class CpuMeter {
         }
     }
 
+    /** Without its children, which may be the cluster's nodes. */
+    private static Duration ownUse() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+
+    /** With the workers that it has started. */
     private static Duration used(ProcessHandle process) {
-        return process.info().totalCpuDuration().orElse(Duration.ZERO);
+        return Stream.concat(Stream.of(process), process.descendants())
+                .map(each -> each.info().totalCpuDuration().orElse(Duration.ZERO))
+                .reduce(Duration.ZERO, Duration::plus);
     }
 }

@@ -24,9 +24,11 @@ public final class Measurements {
     public static final String GENERATOR_CPU_MILLIS = "generators' CPU ms";
     public static final String ANSWER_AGE = "answer age, ";
     public static final String PANEL = "panel time, ";
+    public static final String BY_PANEL = "  at 100%, ";
     public static final String DASHBOARD = "dashboard time";
 
     public static final String MISSED_ANSWERS = "answers refused, failed or stale";
+    public static final String BIASED_ANSWERS = "answers refused as biased";
     public static final String FAILED_WRITES = "writes failed or unknown";
     public static final String CPU_MILLIS = "CPU ms, ";
 
@@ -120,7 +122,7 @@ public final class Measurements {
 
     /** Answers that were refused, failed or stale, and writes that failed or have no known outcome. */
     public long misses() {
-        return counted(MISSED_ANSWERS) + counted(FAILED_WRITES);
+        return counted(MISSED_ANSWERS) + counted(BIASED_ANSWERS) + counted(FAILED_WRITES);
     }
 
     List<String> series() {

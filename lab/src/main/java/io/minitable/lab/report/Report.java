@@ -14,11 +14,11 @@ public final class Report {
 
     public static String summary(Measurements run) {
         StringBuilder text =
-                new StringBuilder(format("%-24s %12s %9s %9s %9s", "milliseconds", "count", "p50", "p99", "max"));
+                new StringBuilder(format("%-44s %12s %9s %9s %9s", "milliseconds", "count", "p50", "p99", "max"));
         for (String series : run.series()) {
             Histogram all = run.total(series);
             text.append(format(
-                    "%-24s %,12d %9.1f %9.1f %9.1f",
+                    "%-44s %,12d %9.1f %9.1f %9.1f",
                     series, all.getTotalCount(), millis(all, 50), millis(all, 99), millis(all, 100)));
         }
         text.append('\n');

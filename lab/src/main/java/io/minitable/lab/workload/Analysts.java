@@ -1,11 +1,11 @@
 package io.minitable.lab.workload;
 
 import io.minitable.core.Rate;
-import io.minitable.lab.crawl.Crawl;
 import io.minitable.lab.history.Event;
-import io.minitable.lab.history.Panel;
 import io.minitable.lab.history.Recorder;
 import io.minitable.lab.report.Measurements;
+import java.io.Closeable;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -14,41 +14,60 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The readers of a run: analysts spread evenly over the samples, and a probe that lists rows for the checker. */
-final class Analysts implements AutoCloseable {
+final class Analysts implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Analysts.class);
     private static final Executor THREADS = Thread::startVirtualThread;
-    private static final int PROBED_ROWS = 500;
 
     /** What an answer states after a break in the cluster's clock. It is stale, and so a miss. */
     private static final Duration UNKNOWN_AGE = Duration.ofDays(36_500);
 
     private final Plan plan;
-    private final Recorder recorder;
     private final Measurements measurements;
     private final List<ReaderPool> pools;
     private final ReaderPool probes;
-    private final List<Event.Keys> probedRanges;
     private final AnswerAges ages = new AnswerAges();
     private final Set<String> kindsOfErrorSeen = ConcurrentHashMap.newKeySet();
 
-    Analysts(Target target, Plan plan, Crawl crawl, Recorder recorder, Measurements measurements) {
+    /** One panel of one refresh. */
+    interface Question {
+        Event.Stamp ask(SampleReader reader, Rate rate) throws SQLException;
+    }
+
+    /** One analyst's panels. */
+    interface Questions {
+        List<Question> dueAt(long micros);
+    }
+
+    Analysts(Target target, Plan plan, Measurements measurements) {
         this.plan = plan;
-        this.recorder = recorder;
         this.measurements = measurements;
         this.pools = plan.samples.stream()
                 .map(rate -> new ReaderPool(target, plan, rate.toString()))
                 .toList();
         this.probes = new ReaderPool(target, plan, "off");
-        this.probedRanges = Verification.ranges(plan, crawl, PROBED_ROWS, 1);
+    }
+
+    /** Whether the query was refused because its estimate would mislead. */
+    static boolean isBiased(SQLException failed) {
+        return "0A000".equals(failed.getSQLState());
+    }
+
+    /** Starts this part's analysts, given the panels of each by its number. */
+    void start(Run run, IntFunction<Questions> dashboards) {
+        IntStream.iterate(plan.part, analyst -> analyst < plan.analysts, analyst -> analyst + plan.parts)
+                .forEach(analyst -> run.start(
+                        Thread.ofVirtual(),
+                        () -> refreshDashboard(analyst, dashboards.apply(analyst), run.schedule())));
     }
 
     /** Refreshes one analyst's dashboard until the schedule ends. A slow refresh does not put off the next one's clock. */
-    void refreshDashboard(int analyst, Schedule schedule) {
-        Dashboard dashboard = new Dashboard(plan.seed * 1_000_003 + analyst);
+    private void refreshDashboard(int analyst, Questions dashboard, Schedule schedule) {
         int sample = analyst % pools.size();
         long intervalMicros = plan.refreshSeconds * 1_000_000L;
         // At a random point of its slot: even spacing would meet the tablets' tick at the same phase every time.
@@ -56,7 +75,7 @@ final class Analysts implements AutoCloseable {
         long offsetMicros = (long) (place * (plan.burst ? 1_000_000 : intervalMicros));
         for (long next = schedule.startMicros() + offsetMicros; schedule.awaitTurn(next); next += intervalMicros) {
             long due = next;
-            CompletableFuture.allOf(dashboard.panels(due).stream()
+            CompletableFuture.allOf(dashboard.dueAt(due).stream()
                             .map(panel -> CompletableFuture.runAsync(() -> refreshPanel(panel, sample, due), THREADS))
                             .toArray(CompletableFuture<?>[]::new))
                     .join();
@@ -65,12 +84,10 @@ final class Analysts implements AutoCloseable {
         }
     }
 
-    private void refreshPanel(Panel panel, int sample, long dueMicros) {
+    private void refreshPanel(Question panel, int sample, long dueMicros) {
         Rate rate = plan.samples.get(sample);
         try {
-            Event.Estimate answer = pools.get(sample).use(reader -> reader.estimate(panel, rate));
-            Event.Stamp stamp = answer.stamp();
-            recorder.record(answer);
+            Event.Stamp stamp = pools.get(sample).use(reader -> panel.ask(reader, rate));
             if (stamp.ageMillis() < UNKNOWN_AGE.toMillis()) {
                 measurements.record(Measurements.ANSWER_AGE + rate, stamp.end(), ages.ageMicros(stamp));
             } else {
@@ -79,13 +96,13 @@ final class Analysts implements AutoCloseable {
             measurements.record(Measurements.PANEL + rate, stamp.end(), stamp.end() - dueMicros);
             measurements.count(Measurements.MISSED_ANSWERS, stamp.stale() ? 1 : 0);
         } catch (SQLException failed) {
-            measurements.count(Measurements.MISSED_ANSWERS, 1);
+            measurements.count(isBiased(failed) ? Measurements.BIASED_ANSWERS : Measurements.MISSED_ANSWERS, 1);
             countError("panel", failed);
         }
     }
 
     /** Lists a random range of this part's keys in every ready sample, taking turns with the other parts. */
-    void probe(Schedule schedule) {
+    void probe(List<Event.Keys> probedRanges, Recorder recorder, Schedule schedule) {
         long pauseMicros = plan.probeMillis * 1_000L;
         for (long due = schedule.startMicros() + pauseMicros * (plan.part + 1);
                 schedule.awaitTurn(due);
@@ -109,10 +126,13 @@ final class Analysts implements AutoCloseable {
     }
 
     @Override
-    public void close() throws SQLException {
-        probes.close();
-        for (ReaderPool pool : pools) {
-            pool.close();
+    public void close() throws IOException {
+        try (probes) {
+            for (ReaderPool pool : pools) {
+                pool.close();
+            }
+        } catch (SQLException failed) {
+            throw new IOException(failed);
         }
     }
 }

@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Jobs that run side by side, each on a thread of its own. */
 final class Crew {
+    static final Thread.Builder PLATFORM_THREAD =
+            Thread.ofPlatform().name("workload").daemon();
+
     private final List<CompletableFuture<Boolean>> jobs = new ArrayList<>();
 
     interface Job {

@@ -1,5 +1,6 @@
 package io.minitable.lab.workload;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Queue;
@@ -9,6 +10,7 @@ import java.util.concurrent.Semaphore;
 /** Connections that are shared in turn, as a dashboard server shares them, so one analyst meets all the gateways. */
 final class ReaderPool implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 50;
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private final Target target;
     private final Plan plan;
@@ -26,9 +28,11 @@ final class ReaderPool implements AutoCloseable {
         this.sampleSetting = sampleSetting;
     }
 
-    /** A connection that gave an error is not used again. */
+    /** A connection that gave an error is not used again, unless its query was only refused as biased. */
     <T> T use(Use<T> use) throws SQLException {
-        permits.acquireUninterruptibly();
+        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, PATIENCE)) {
+            throw new SQLException("no connection came free, so the query was not sent", "08001");
+        }
         try {
             SampleReader reader = idle.poll();
             if (reader == null) {
@@ -40,7 +44,11 @@ final class ReaderPool implements AutoCloseable {
                 idle.add(reader);
                 return result;
             } catch (SQLException failed) {
-                reader.close();
+                if (Analysts.isBiased(failed)) {
+                    idle.add(reader);
+                } else {
+                    reader.close();
+                }
                 throw failed;
             }
         } finally {

@@ -30,7 +30,7 @@ final class SampleReader implements AutoCloseable {
     private long minWatermark;
     private boolean pinned;
 
-    private interface RowReader<T> {
+    interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
     }
 
@@ -39,11 +39,12 @@ final class SampleReader implements AutoCloseable {
         this.connection = target.connect(socketTimeout);
         this.plan = plan;
         try {
-            execute("SET minitable.sample = '%s'; SET minitable.max_staleness = '%ds'; SET minitable.on_stale = '%s'"
-                    .formatted(
-                            sampleSetting,
-                            plan.maxStalenessSeconds,
-                            ThreadLocalRandom.current().nextBoolean() ? "refuse" : "mark"));
+            execute(
+                    "SET TIME ZONE 'UTC'; SET minitable.sample = '%s'; SET minitable.max_staleness = '%ds'; SET minitable.on_stale = '%s'"
+                            .formatted(
+                                    sampleSetting,
+                                    plan.maxStalenessSeconds,
+                                    ThreadLocalRandom.current().nextBoolean() ? "refuse" : "mark"));
         } catch (SQLException failed) {
             connection.close();
             throw failed;
@@ -124,7 +125,7 @@ final class SampleReader implements AutoCloseable {
         return new Event.Seen(row.getString(1), row.getLong(2), page);
     }
 
-    private <T> Stamp read(String sql, Rate rate, List<T> into, RowReader<T> reader) throws SQLException {
+    <T> Stamp read(String sql, Rate rate, List<T> into, RowReader<T> reader) throws SQLException {
         long start = Recorder.nowMicros();
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery(sql)) {

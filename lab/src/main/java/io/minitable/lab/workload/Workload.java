@@ -5,9 +5,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.lab.crawl.Crawl;
+import io.minitable.lab.history.Event.Estimate;
 import io.minitable.lab.history.Event.Keys;
 import io.minitable.lab.history.Recorder;
-import io.minitable.lab.report.CpuMeter;
 import io.minitable.lab.report.Measurements;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,15 +16,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
-/** The phases of a workload, in their order: create, load, run, verify. All of them record into one folder. */
-public final class Workload {
+/** The built-in workload: one table of crawled pages, whose whole history is recorded for the checker. */
+public final class Workload implements Phases {
     private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(10);
     private static final int VERIFYING_READERS = 4;
-    private static final Thread.Builder PLATFORM_THREAD =
-            Thread.ofPlatform().name("workload").daemon();
+    private static final int PROBED_ROWS = 500;
 
     private final Target target;
     private final Plan plan;
@@ -42,6 +41,7 @@ public final class Workload {
     }
 
     /** Makes the table and its samples. Of several parts, one does this before any loads. */
+    @Override
     public void create() throws SQLException {
         try (Connection connection = target.connect(SETUP_TIMEOUT);
                 Statement statement = connection.createStatement()) {
@@ -60,11 +60,12 @@ public final class Workload {
     }
 
     /** Writes this part's share of the first rows, and waits for the samples to catch up. */
+    @Override
     public void load() throws SQLException {
         Measurements load = new Measurements();
         Crew crew = new Crew();
         for (int i = 0; i < plan.clients; i++) {
-            crew.start(PLATFORM_THREAD, () -> {
+            crew.start(Crew.PLATFORM_THREAD, () -> {
                 try (Crawler crawler = new Crawler(target, plan, historyDir, load)) {
                     churn.load(crawler);
                 }
@@ -103,76 +104,52 @@ public final class Workload {
         return startAt(Instant.EPOCH);
     }
 
-    /** Gets ready, and starts at this date, or at once if it has passed. */
-    Run startAt(Instant date) throws IOException {
-        return new Run(date);
+    @Override
+    public Run startAt(Instant date) throws IOException {
+        Measurements measurements = new Measurements();
+        Recorder recorder = new Recorder(historyDir, plan.coverage());
+        Analysts analysts = new Analysts(target, plan, measurements);
+        List<Crawler> crawlers = new ArrayList<>();
+        for (int i = 0; plan.mutationsPerSecond > 0 && i < plan.clients; i++) {
+            crawlers.add(new Crawler(target, plan, historyDir, measurements));
+        }
+        List<Keys> probedRanges = Verification.ranges(plan, crawl, PROBED_ROWS, 1);
+        Run run = new Run(target, historyDir, measurements, date);
+        run.closeLast(recorder::close);
+        run.closeLast(analysts);
+        for (Crawler crawler : crawlers) {
+            run.start(Crew.PLATFORM_THREAD, () -> {
+                try (crawler) {
+                    churn.run(crawler, run.schedule());
+                }
+            });
+        }
+        analysts.start(run, analyst -> {
+            Dashboard dashboard = new Dashboard(plan.seed * 1_000_003 + analyst);
+            return due -> dashboard.panels(due).stream()
+                    .<Analysts.Question>map(panel -> (reader, rate) -> {
+                        Estimate answer = reader.estimate(panel, rate);
+                        recorder.record(answer);
+                        return answer.stamp();
+                    })
+                    .toList();
+        });
+        if (plan.probeMillis > 0) {
+            run.start(Crew.PLATFORM_THREAD, () -> analysts.probe(probedRanges, recorder, run.schedule()));
+        }
+        return run;
     }
 
     /** Reads this part's share of the table and the samples into the history. */
+    @Override
     public void verify() throws SQLException {
         awaitFreshSamples();
         List<Keys> ranges = Verification.ranges(plan, crawl, Verification.ROWS_A_RANGE, VERIFYING_READERS);
         Verification verification = new Verification(target, plan, historyDir);
         Crew crew = new Crew();
         for (List<Keys> share : Lists.partition(ranges, ranges.size() / VERIFYING_READERS)) {
-            crew.start(PLATFORM_THREAD, () -> verification.read(share));
+            crew.start(Crew.PLATFORM_THREAD, () -> verification.read(share));
         }
         crew.await();
-    }
-
-    /** Load that is running. */
-    public final class Run implements AutoCloseable {
-        private final Measurements measurements = new Measurements();
-        private final Recorder recorder = new Recorder(historyDir, plan.coverage());
-        private final Analysts analysts = new Analysts(target, plan, crawl, recorder, measurements);
-        private final Crew crew = new Crew();
-        private CpuMeter cpu;
-        private final Schedule schedule;
-
-        private Run(Instant date) throws IOException {
-            Crawler[] crawlers = new Crawler[plan.mutationsPerSecond > 0 ? plan.clients : 0];
-            for (int i = 0; i < crawlers.length; i++) {
-                crawlers[i] = new Crawler(target, plan, historyDir, measurements);
-            }
-            Uninterruptibles.sleepUninterruptibly(Duration.between(Instant.now(), date));
-            cpu = new CpuMeter(target.localNodes());
-            schedule = new Schedule();
-            for (Crawler crawler : crawlers) {
-                crew.start(PLATFORM_THREAD, () -> {
-                    try (crawler) {
-                        churn.run(crawler, schedule);
-                    }
-                });
-            }
-            IntStream.iterate(plan.part, analyst -> analyst < plan.analysts, analyst -> analyst + plan.parts)
-                    .forEach(analyst ->
-                            crew.start(Thread.ofVirtual(), () -> analysts.refreshDashboard(analyst, schedule)));
-            if (plan.probeMillis > 0) {
-                crew.start(PLATFORM_THREAD, () -> analysts.probe(schedule));
-            }
-        }
-
-        /** What has been measured so far. */
-        public Measurements measurements() {
-            return measurements;
-        }
-
-        /** Forgets what has been measured so far, as after a warm-up. The history keeps everything. */
-        public void restartMeasurements() {
-            measurements.clear();
-            cpu = new CpuMeter(target.localNodes());
-        }
-
-        /** Stops the load, waits for what is in flight, and saves the measurements. */
-        @Override
-        public void close() throws IOException, SQLException {
-            schedule.end();
-            try (recorder;
-                    analysts) {
-                crew.await();
-            }
-            cpu.addTo(measurements);
-            measurements.save(historyDir);
-        }
     }
 }

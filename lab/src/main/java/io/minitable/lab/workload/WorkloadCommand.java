@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,9 +73,14 @@ public final class WorkloadCommand implements Callable<Integer> {
     @Mixin
     private Plan plan = new Plan();
 
+    @ArgGroup(exclusive = false)
+    private @Nullable CorpusOptions corpus;
+
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        Workload workload = new Workload(target(), plan, historyDir);
+        Phases workload = corpus == null
+                ? new Workload(target(), plan, historyDir)
+                : new CorpusWorkload(target(), plan, corpus, historyDir, Duration.ofSeconds(warmUpSeconds + seconds));
         System.out.println("seed " + plan.seed);
         for (Phase phase : EnumSet.copyOf(phases)) {
             Stopwatch stopwatch = Stopwatch.createStarted();
@@ -89,8 +95,8 @@ public final class WorkloadCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void run(Workload workload) throws IOException, SQLException, InterruptedException {
-        Workload.Run run = workload.startAt(Instant.ofEpochSecond(startAtSeconds));
+    private void run(Phases workload) throws IOException, SQLException, InterruptedException {
+        Run run = workload.startAt(Instant.ofEpochSecond(startAtSeconds));
         try (run) {
             if (warmUpSeconds > 0) {
                 Thread.sleep(Duration.ofSeconds(warmUpSeconds));

@@ -4,6 +4,7 @@
  *
  * <p>Start at {@link Workload}, which takes a {@link Plan} through its phases. {@link Churn} decides the writes, and a
  * {@link Crawler} sends them. {@link Analysts} decide the reads, and a {@link SampleReader} sends them.
+ * {@link CorpusWorkload} has the same phases for the tables and panels of a folder.
  */
 @NullMarked
 package io.minitable.lab.workload;
