@@ -24,8 +24,9 @@
     <module>sql</module>
     <module>gateway</module>
     <module>node</module>
-    <module>lab</module>
+    <module>workload</module>
     <module>cli</module>
+    <module>lab</module>
     <module>acceptance</module>
   </modules>
 
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>io.minitable</groupId>
         <artifactId>minitable-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-workload</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

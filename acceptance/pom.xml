@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-cli</artifactId>
+      <artifactId>minitable-lab</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

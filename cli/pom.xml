@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-lab</artifactId>
+      <artifactId>minitable-workload</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

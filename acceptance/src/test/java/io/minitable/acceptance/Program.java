@@ -2,7 +2,7 @@ package io.minitable.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.cli.Main;
+import io.minitable.lab.LabMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ public record Program(Process process, Path outputFile) implements AutoCloseable
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Djava.io.tmpdir=" + folder,
                 "-Xmx1g",
-                Main.class.getName()));
+                LabMain.class.getName()));
         command.addAll(List.of(arguments));
         return start(
                 folder, Map.of("CLASSPATH", System.getProperty("java.class.path")), command.toArray(String[]::new));

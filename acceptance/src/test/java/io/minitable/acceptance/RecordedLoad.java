@@ -2,13 +2,13 @@ package io.minitable.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.lab.check.Checker;
-import io.minitable.lab.check.Verdict;
-import io.minitable.lab.report.Measurements;
-import io.minitable.lab.workload.Plan;
-import io.minitable.lab.workload.Run;
-import io.minitable.lab.workload.Target;
-import io.minitable.lab.workload.Workload;
+import io.minitable.workload.check.Checker;
+import io.minitable.workload.check.Verdict;
+import io.minitable.workload.report.Measurements;
+import io.minitable.workload.run.Plan;
+import io.minitable.workload.run.Run;
+import io.minitable.workload.run.Target;
+import io.minitable.workload.run.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -5,11 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.client.MinitableClient;
 import io.minitable.engine.Folders;
-import io.minitable.lab.servers.Sql;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
 import io.minitable.node.local.LocalNode;
+import io.minitable.workload.servers.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -3,19 +3,15 @@ package io.minitable.cli;
 import io.minitable.cli.cluster.ClusterCommand;
 import io.minitable.cli.demo.DemoCommand;
 import io.minitable.cli.load.ImportCommand;
-import io.minitable.lab.check.CheckCommand;
-import io.minitable.lab.corpus.PanelsCommand;
-import io.minitable.lab.failures.FailureBenchCommand;
-import io.minitable.lab.features.FeatureBenchCommand;
-import io.minitable.lab.history.ExcerptCommand;
-import io.minitable.lab.panel.PanelBenchmark;
-import io.minitable.lab.report.ReportCommand;
-import io.minitable.lab.sim.SimulateCommand;
-import io.minitable.lab.workload.WorkloadCommand;
-import io.minitable.lab.writes.WriteBenchCommand;
 import io.minitable.node.Commands;
 import io.minitable.node.NodeCommand;
+import io.minitable.workload.check.CheckCommand;
+import io.minitable.workload.corpus.PanelsCommand;
+import io.minitable.workload.history.ExcerptCommand;
+import io.minitable.workload.report.ReportCommand;
+import io.minitable.workload.run.WorkloadCommand;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,12 +33,7 @@ public final class Main {
             PanelsCommand.class,
             ReportCommand.class,
             CheckCommand.class,
-            ExcerptCommand.class,
-            WriteBenchCommand.class,
-            FeatureBenchCommand.class,
-            FailureBenchCommand.class,
-            SimulateCommand.class,
-            PanelBenchmark.class);
+            ExcerptCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -57,19 +48,26 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        runWith(List.of(), arguments);
+    }
+
+    /** Offers more commands than a release has. */
+    public static void runWith(List<Class<?>> more, String[] arguments) {
+        List<Class<?>> commands =
+                Stream.concat(COMMANDS.stream(), more.stream()).toList();
         CommandSpec root = CommandSpec.forAnnotatedObject(new Main());
-        commandsFor(arguments).forEach(command -> root.addSubcommand(null, new CommandLine(command)));
+        commandsFor(arguments, commands).forEach(command -> root.addSubcommand(null, new CommandLine(command)));
         CommandLine line = Commands.of(root);
         line.getCommandSpec().version("minitable " + Main.class.getPackage().getImplementationVersion());
         System.exit(line.execute(arguments));
     }
 
     /** Building all the commands from their annotations would take longer than starting the JVM. */
-    private static List<Class<?>> commandsFor(String[] arguments) {
+    private static List<Class<?>> commandsFor(String[] arguments, List<Class<?>> commands) {
         String first = arguments.length == 0 ? "" : arguments[0];
-        List<Class<?>> named = COMMANDS.stream()
+        List<Class<?>> named = commands.stream()
                 .filter(command -> command.getAnnotation(Command.class).name().equals(first))
                 .toList();
-        return named.isEmpty() && !first.equals("--version") ? COMMANDS : named;
+        return named.isEmpty() && !first.equals("--version") ? commands : named;
     }
 }

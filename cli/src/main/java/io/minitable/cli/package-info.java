@@ -1,6 +1,6 @@
 /**
  * The {@code minitable} command. {@link io.minitable.cli.Main} lists its subcommands: {@code node} is in the module of
- * that name, and those that test or measure are in {@code lab}, beside their work.
+ * that name, and those that load and check a cluster are in {@code workload}, beside their work.
  */
 @NullMarked
 package io.minitable.cli;

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.minitable.acceptance.PortBlock;
 import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
-import io.minitable.cli.Main;
+import io.minitable.lab.LabMain;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -22,7 +22,7 @@ class FeatureBenchTest {
         Path launcher = Files.writeString(
                 folder.resolve("minitable.sh"),
                 "#!/bin/sh\nexec '%s/bin/java' --enable-native-access=ALL-UNNAMED %s \"$@\"\n"
-                        .formatted(System.getProperty("java.home"), Main.class.getName()));
+                        .formatted(System.getProperty("java.home"), LabMain.class.getName()));
         for (Path file : new Path[] {folder, launcher}) {
             Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwxr-xr-x"));
         }

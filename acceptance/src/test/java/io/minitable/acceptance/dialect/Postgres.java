@@ -2,7 +2,7 @@ package io.minitable.acceptance.dialect;
 
 import io.minitable.acceptance.TestCluster;
 import io.minitable.engine.Folders;
-import io.minitable.lab.servers.PostgresServer;
+import io.minitable.workload.servers.PostgresServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

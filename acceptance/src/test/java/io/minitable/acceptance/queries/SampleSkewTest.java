@@ -3,8 +3,8 @@ package io.minitable.acceptance.queries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.lab.crawl.Crawl;
-import io.minitable.lab.history.Coverage;
+import io.minitable.workload.crawl.Crawl;
+import io.minitable.workload.history.Coverage;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;

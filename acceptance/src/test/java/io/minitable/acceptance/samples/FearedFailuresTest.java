@@ -6,10 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.RecordedLoad;
 import io.minitable.acceptance.TestCluster;
-import io.minitable.lab.report.Report;
-import io.minitable.lab.workload.Plan;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import io.minitable.workload.report.Report;
+import io.minitable.workload.run.Plan;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

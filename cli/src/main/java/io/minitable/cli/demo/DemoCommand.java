@@ -2,11 +2,11 @@ package io.minitable.cli.demo;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.minitable.lab.workload.Plan;
-import io.minitable.lab.workload.Target;
-import io.minitable.lab.workload.Workload;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
+import io.minitable.workload.run.Plan;
+import io.minitable.workload.run.Target;
+import io.minitable.workload.run.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;

@@ -1,17 +1,17 @@
 package io.minitable.lab.failures;
 
 import io.minitable.core.Rate;
-import io.minitable.lab.check.Checker;
-import io.minitable.lab.check.Verdict;
-import io.minitable.lab.report.Measurements;
-import io.minitable.lab.report.Report;
-import io.minitable.lab.workload.Plan;
-import io.minitable.lab.workload.Run;
-import io.minitable.lab.workload.Target;
-import io.minitable.lab.workload.Workload;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalCluster;
 import io.minitable.node.local.LocalNode;
+import io.minitable.workload.check.Checker;
+import io.minitable.workload.check.Verdict;
+import io.minitable.workload.report.Measurements;
+import io.minitable.workload.report.Report;
+import io.minitable.workload.run.Plan;
+import io.minitable.workload.run.Run;
+import io.minitable.workload.run.Target;
+import io.minitable.workload.run.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -1,9 +1,9 @@
 package io.minitable.lab.features;
 
 import io.minitable.core.SqlState;
-import io.minitable.lab.servers.ReplicatedPostgres;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
+import io.minitable.workload.servers.ReplicatedPostgres;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.minitable.lab.features;
 
-import io.minitable.lab.servers.Sql;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import io.minitable.workload.servers.Sql;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -1,11 +1,11 @@
 package io.minitable.lab.features;
 
 import io.minitable.client.MinitableClient;
-import io.minitable.lab.servers.Programs;
-import io.minitable.lab.servers.ReplicatedPostgres;
-import io.minitable.lab.servers.Sql;
-import io.minitable.lab.workload.Target;
 import io.minitable.node.local.LocalCluster;
+import io.minitable.workload.run.Target;
+import io.minitable.workload.servers.Programs;
+import io.minitable.workload.servers.ReplicatedPostgres;
+import io.minitable.workload.servers.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

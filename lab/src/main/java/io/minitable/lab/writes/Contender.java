@@ -1,6 +1,6 @@
 package io.minitable.lab.writes;
 
-import io.minitable.lab.crawl.Crawl;
+import io.minitable.workload.crawl.Crawl;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,6 +1,6 @@
 package io.minitable.lab.writes;
 
-import io.minitable.lab.history.Event;
+import io.minitable.workload.history.Event;
 import java.util.List;
 
 /** One mutation of the crawl table. */

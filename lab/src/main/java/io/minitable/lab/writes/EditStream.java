@@ -1,8 +1,8 @@
 package io.minitable.lab.writes;
 
 import io.minitable.core.Micros;
-import io.minitable.lab.crawl.Crawl;
-import io.minitable.lab.history.Event;
+import io.minitable.workload.crawl.Crawl;
+import io.minitable.workload.history.Event;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

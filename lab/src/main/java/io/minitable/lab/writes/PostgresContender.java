@@ -1,9 +1,9 @@
 package io.minitable.lab.writes;
 
-import io.minitable.lab.crawl.Crawl;
-import io.minitable.lab.servers.PostgresServer;
-import io.minitable.lab.servers.ReplicatedPostgres;
-import io.minitable.lab.servers.Sql;
+import io.minitable.workload.crawl.Crawl;
+import io.minitable.workload.servers.PostgresServer;
+import io.minitable.workload.servers.ReplicatedPostgres;
+import io.minitable.workload.servers.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

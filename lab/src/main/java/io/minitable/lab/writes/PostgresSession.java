@@ -1,8 +1,8 @@
 package io.minitable.lab.writes;
 
 import io.minitable.core.Micros;
-import io.minitable.lab.history.Event;
-import io.minitable.lab.servers.Sql;
+import io.minitable.workload.history.Event;
+import io.minitable.workload.servers.Sql;
 import java.lang.reflect.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

@@ -1,8 +1,8 @@
 package io.minitable.lab.writes;
 
 import com.google.common.math.Quantiles;
-import io.minitable.lab.crawl.Crawl;
-import io.minitable.lab.servers.ServerCpu;
+import io.minitable.workload.crawl.Crawl;
+import io.minitable.workload.servers.ServerCpu;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,6 +1,6 @@
 package io.minitable.lab.writes;
 
-import io.minitable.lab.crawl.Crawl;
+import io.minitable.workload.crawl.Crawl;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

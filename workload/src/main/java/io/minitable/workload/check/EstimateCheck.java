@@ -1,0 +1,168 @@
+package io.minitable.workload.check;
+
+import io.minitable.workload.check.Verdict.Fault;
+import io.minitable.workload.history.Event.Estimate;
+import io.minitable.workload.history.Event.Group;
+import io.minitable.workload.history.Event.Stamp;
+import io.minitable.workload.history.Panel;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Promise 2, for dashboards: each number is the one that the sample's rows give at its watermark. Where a write of
+ * unknown outcome touches a group, the number has to lie between the two possibilities. A distinct count is estimated
+ * by a method of the servers' choosing, so it only has to be at least what the sample holds.
+ */
+final class EstimateCheck {
+    private static final double RELATIVE_ROUNDING = 1e-9;
+
+    /** A scaled count or sum is rounded to a whole number. */
+    private static final double WHOLE_ROUNDING = 0.501;
+
+    private final Versions versions;
+    private final Verdict verdict;
+
+    private record Bounds(double low, double high, boolean mustExist) {
+        boolean contains(double value) {
+            return low <= value && value <= high;
+        }
+    }
+
+    /** The rows of one group. */
+    private static final class Tally {
+        final IntStream.Builder values = IntStream.builder();
+        long rows;
+        long bytes;
+        long doubtfulRows;
+        long doubtfulBytes;
+    }
+
+    EstimateCheck(Versions versions, Verdict verdict) {
+        this.versions = versions;
+        this.verdict = verdict;
+    }
+
+    void check(Estimate estimate) {
+        if (estimate.panel().top() > 0
+                && estimate.groups().size() > estimate.panel().top()) {
+            wrong(estimate, "has " + estimate.groups().size() + " groups");
+            return;
+        }
+        Map<String, Bounds> expected = expect(estimate.panel(), estimate.stamp());
+        for (Group group : estimate.groups()) {
+            Bounds bounds = expected.remove(group.name());
+            if (bounds == null || !bounds.contains(group.value())) {
+                wrong(estimate, "has " + group + ", where the sample gives " + bounds);
+                return;
+            }
+        }
+        expected.forEach((name, bounds) -> {
+            if (bounds.mustExist && !isCutOff(estimate, name, bounds)) {
+                wrong(estimate, "lacks the group " + name + " with " + bounds);
+            }
+        });
+        verdict.count("estimates", 1);
+    }
+
+    /** Whether a full ranking may rightly lack the group: it is below the last one, or ties with it and sorts later. */
+    private static boolean isCutOff(Estimate estimate, String name, Bounds bounds) {
+        if (estimate.panel().top() == 0
+                || estimate.groups().size() != estimate.panel().top()) {
+            return false;
+        }
+        Group last = estimate.groups().stream()
+                .max(Comparator.comparingDouble(Group::value).reversed().thenComparing(Group::name))
+                .orElseThrow();
+        boolean holdsOneWholeNumber = bounds.high - bounds.low < 1.5;
+        boolean tied = holdsOneWholeNumber && bounds.contains(last.value());
+        return tied ? name.compareTo(last.name()) > 0 : bounds.low <= last.value();
+    }
+
+    private void wrong(Estimate estimate, String problem) {
+        verdict.report(Fault.WRONG_ESTIMATE, "%s of %s %s", estimate.stamp(), estimate.panel(), problem);
+    }
+
+    private Map<String, Bounds> expect(Panel panel, Stamp stamp) {
+        Versions.Labels groups = versions.labels(panel.groupBy());
+        int[] hosts = versions.labels(Panel.Dimension.HOST).codes;
+        Tally[] tallies = new Tally[groups.names.size()];
+        versions.select(
+                panel,
+                stamp.percent(),
+                stamp.watermark(),
+                stamp.end(),
+                row -> {
+                    Tally tally = tally(tallies, groups.codes[row]);
+                    tally.rows++;
+                    tally.bytes += versions.bytes(row);
+                    if (panel.measure() == Panel.Measure.MEDIAN_BYTES) {
+                        tally.values.add(versions.bytes(row));
+                    } else if (panel.measure() == Panel.Measure.DISTINCT_HOSTS) {
+                        tally.values.add(hosts[row]);
+                    }
+                },
+                row -> {
+                    Tally tally = tally(tallies, groups.codes[row]);
+                    tally.doubtfulRows++;
+                    tally.doubtfulBytes += versions.bytes(row);
+                });
+        double scale = 100 / Double.parseDouble(stamp.percent());
+        Map<String, Bounds> expected = new HashMap<>();
+        boolean inDoubt = false;
+        for (int code = 0; code < tallies.length; code++) {
+            if (tallies[code] != null) {
+                expected.put(groups.names.get(code), bounds(panel.measure(), tallies[code], scale));
+                inDoubt |= tallies[code].doubtfulRows > 0;
+            }
+        }
+        verdict.count("estimates checked within bounds, because of unknown writes", inDoubt ? 1 : 0);
+        return expected;
+    }
+
+    private static Tally tally(Tally[] tallies, int code) {
+        if (tallies[code] == null) {
+            tallies[code] = new Tally();
+        }
+        return tallies[code];
+    }
+
+    private static Bounds bounds(Panel.Measure measure, Tally tally, double scale) {
+        boolean exists = tally.rows > 0;
+        long mostBytes = tally.bytes + tally.doubtfulBytes;
+        long mostRows = tally.rows + tally.doubtfulRows;
+        return switch (measure) {
+            case COUNT -> new Bounds(tally.rows * scale - WHOLE_ROUNDING, mostRows * scale + WHOLE_ROUNDING, exists);
+            case TOTAL_BYTES ->
+                new Bounds(tally.bytes * scale - WHOLE_ROUNDING, mostBytes * scale + WHOLE_ROUNDING, exists);
+            case MEAN_BYTES ->
+                new Bounds(
+                        (1 - RELATIVE_ROUNDING) * tally.bytes / mostRows,
+                        (1 + RELATIVE_ROUNDING) * mostBytes / Math.max(1, tally.rows),
+                        exists);
+            case MEDIAN_BYTES -> medianBounds(tally);
+            case DISTINCT_HOSTS -> new Bounds(countDistinct(tally.values.build().toArray()), Double.MAX_VALUE, exists);
+        };
+    }
+
+    /** The lower middle value, as {@code percentile_disc(0.5)} has it. Each doubtful row can shift it by one place. */
+    private static Bounds medianBounds(Tally tally) {
+        int[] sorted = tally.values.build().sorted().toArray();
+        long middle = (tally.rows - 1) / 2;
+        long low = middle - tally.doubtfulRows;
+        long high = middle + tally.doubtfulRows;
+        return new Bounds(
+                low < 0 ? 0 : sorted[(int) low],
+                high >= sorted.length ? Double.MAX_VALUE : sorted[(int) high],
+                tally.rows > 0);
+    }
+
+    private static int countDistinct(int[] codes) {
+        BitSet seen = new BitSet();
+        Arrays.stream(codes).forEach(seen::set);
+        return seen.cardinality();
+    }
+}

@@ -1,0 +1,70 @@
+package io.minitable.workload.corpus;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.minitable.client.Row;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run leaves for its check. With the rows that the source holds at the end, the replaced ones give each table at
+ * any watermark. All values are text that PostgreSQL reads.
+ */
+public record Evidence(List<Answer> answers, List<Replaced> replaced) {
+    private static final String SUFFIX = ".evidence.json";
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** From the 100% sample, where an estimate is the plain result. */
+    public record Answer(String panel, String sql, long watermark, List<List<@Nullable String>> rows) {}
+
+    /** A version of a row that was current from one commit timestamp until just before another. */
+    public record Replaced(String table, List<@Nullable String> values, long from, long until) {
+        public static Replaced of(String table, Row row, long until) {
+            List<@Nullable String> values = new ArrayList<>();
+            row.values().forEach(value -> values.add(value == null ? null : text(value)));
+            return new Replaced(table, values, row.commitTimestamp(), until);
+        }
+    }
+
+    public static String text(Object value) {
+        return switch (value) {
+            case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
+            case BigDecimal number -> number.toPlainString();
+            default -> value.toString();
+        };
+    }
+
+    public static List<@Nullable String> cells(ResultSet row) throws SQLException {
+        List<@Nullable String> cells = new ArrayList<>();
+        for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+            cells.add(row.getString(column));
+        }
+        return cells;
+    }
+
+    public void save(Path dir) throws IOException {
+        JSON.writeValue(Files.createTempFile(dir, "run-", SUFFIX).toFile(), this);
+    }
+
+    /** That of all the runs in and under the folder. */
+    public static Evidence gather(Path dir) throws IOException {
+        Evidence all = new Evidence(new ArrayList<>(), new ArrayList<>());
+        try (Stream<Path> files = Files.walk(dir)) {
+            for (Path file :
+                    files.filter(each -> each.toString().endsWith(SUFFIX)).toList()) {
+                Evidence run = JSON.readValue(file.toFile(), Evidence.class);
+                all.answers.addAll(run.answers);
+                all.replaced.addAll(run.replaced);
+            }
+        }
+        return all;
+    }
+}

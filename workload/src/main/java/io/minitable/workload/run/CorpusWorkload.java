@@ -1,0 +1,301 @@
+package io.minitable.workload.run;
+
+import com.google.common.base.Stopwatch;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Row;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.engine.Folders;
+import io.minitable.workload.corpus.Analyst;
+import io.minitable.workload.corpus.Changes;
+import io.minitable.workload.corpus.Corpus;
+import io.minitable.workload.corpus.Evidence;
+import io.minitable.workload.corpus.GeneratedRows;
+import io.minitable.workload.corpus.Oracle;
+import io.minitable.workload.history.Event.Stamp;
+import io.minitable.workload.history.Recorder;
+import io.minitable.workload.report.Measurements;
+import io.minitable.workload.servers.PostgresServer;
+import io.minitable.workload.servers.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables and panels of a folder, in place of the built-in ones. */
+final class CorpusWorkload implements Phases {
+    private static final Duration SETUP_TIMEOUT = Duration.ofHours(2);
+    private static final long ROWS_A_STATEMENT = 100_000;
+    private static final int PLACES_FOR_SPLITS = 20;
+    private static final int CHECKS_AT_ONCE = 4;
+
+    private final Target target;
+    private final Plan plan;
+    private final CorpusOptions options;
+    private final Corpus corpus;
+    private final Path historyDir;
+    private final Duration length;
+
+    /** @param length how long a run will be, with its warm-up */
+    CorpusWorkload(Target target, Plan plan, CorpusOptions options, Path historyDir, Duration length)
+            throws IOException {
+        plan.validate();
+        this.target = target;
+        this.plan = plan;
+        this.options = options;
+        this.corpus = Corpus.read(options.folder);
+        this.historyDir = Files.createDirectories(historyDir);
+        this.length = length;
+    }
+
+    @Override
+    public void create() throws SQLException {
+        try (Connection connection = target.connect(SETUP_TIMEOUT);
+                MinitableClient client = target.newClient()) {
+            for (Corpus.Table table : corpus.tables()) {
+                String create = table.create(table.name());
+                if (!table.dimension()) {
+                    long apart = Math.max(1, plan.rows / PLACES_FOR_SPLITS);
+                    List<Row> rows = new GeneratedRows(connection, client, table, plan.rows)
+                            .numbered(
+                                    LongStream.iterate(1, first -> first <= plan.rows, first -> first + apart)
+                                            .boxed()
+                                            .toList(),
+                                    Math.min(apart, 500));
+                    create += " WITH (tablet_splits = '{%s}', shard_splits = '{%s}')"
+                            .formatted(splits(rows, plan.tablets), splits(rows, plan.shards));
+                }
+                Sql.execute(connection, create);
+            }
+        }
+    }
+
+    private static String splits(List<Row> inKeyOrder, int parts) {
+        return IntStream.range(1, parts)
+                .mapToObj(part -> inKeyOrder.get(inKeyOrder.size() * part / parts))
+                .map(row -> Objects.requireNonNull(
+                        row.values().get(row.schema().keyColumns().getFirst())))
+                .map(value -> '"'
+                        + Evidence.text(value).replaceAll("[\"\\\\]", "\\\\$0").replace("'", "''")
+                        + '"')
+                .distinct()
+                .collect(Collectors.joining(","));
+    }
+
+    /** Fills the tables, and then makes their samples. */
+    @Override
+    public void load() throws SQLException {
+        Queue<String> inserts = new ConcurrentLinkedQueue<>();
+        for (long first = 1; first <= plan.rows; first += ROWS_A_STATEMENT) {
+            for (Corpus.Table table : corpus.tables()) {
+                long last = Math.min(table.rows(plan.rows), first + ROWS_A_STATEMENT - 1);
+                if (first <= last) {
+                    inserts.add(table.insert(table.name(), first, last, plan.rows));
+                }
+            }
+        }
+        Crew crew = new Crew();
+        for (int i = 0; i < plan.clients; i++) {
+            crew.start(Crew.PLATFORM_THREAD, () -> {
+                try (Connection connection = target.connect(SETUP_TIMEOUT)) {
+                    for (String insert = inserts.poll(); insert != null; insert = inserts.poll()) {
+                        Sql.execute(connection, insert);
+                    }
+                }
+            });
+        }
+        crew.await();
+        try (Connection connection = target.connect(SETUP_TIMEOUT)) {
+            for (Corpus.Table table : corpus.tables()) {
+                List<Rate> rates = !table.dimension()
+                        ? plan.samples.stream().sorted().toList()
+                        : options.sampleDimensions ? List.of(Rate.WHOLE) : List.of();
+                for (Rate rate : rates) {
+                    Stopwatch stopwatch = Stopwatch.createStarted();
+                    Sql.execute(
+                            connection,
+                            "CALL minitable.create_sample('%s', '%s', wait => true)".formatted(table.name(), rate));
+                    System.out.println("the " + rate + " sample of " + table.name() + " took " + stopwatch);
+                }
+            }
+        }
+    }
+
+    @Override
+    public Run startAt(Instant date) throws SQLException {
+        double changesPerSecond = plan.rows * options.churnPercent / 100 / 60;
+        MinitableClient client = target.newClient();
+        List<Changes> churn = new ArrayList<>();
+        try (Connection connection = target.connect(SETUP_TIMEOUT)) {
+            for (Corpus.Table table : changesPerSecond > 0 ? corpus.largeTables() : List.<Corpus.Table>of()) {
+                churn.add(new Changes(
+                        corpus,
+                        new GeneratedRows(connection, client, table, plan.rows),
+                        (int) (changesPerSecond * length.toSeconds()),
+                        plan.rows + plan.inserted + 1,
+                        new SplittableRandom()));
+            }
+        }
+        Measurements measurements = new Measurements();
+        Analysts analysts = new Analysts(target, plan, measurements);
+        Queue<Evidence.Replaced> replaced = new ConcurrentLinkedQueue<>();
+        Map<String, Candidate> answers = new ConcurrentHashMap<>();
+        Run run = new Run(target, historyDir, measurements, date);
+        run.closeLast(() -> new Evidence(
+                        answers.values().stream().map(Candidate::answer).toList(), List.copyOf(replaced))
+                .save(historyDir));
+        run.closeLast(client::close);
+        run.closeLast(analysts);
+        LongFunction<Instant> clock = micros -> corpus.end()
+                .plusSeconds(options.elapsedSeconds)
+                .plus(micros - run.schedule().startMicros(), ChronoUnit.MICROS);
+        for (Changes changes : churn) {
+            run.start(Crew.PLATFORM_THREAD, () -> write(changes, changesPerSecond, clock, run, replaced));
+        }
+        analysts.start(run, number -> {
+            Analyst analyst = new Analyst(corpus, plan.seed * 1_000_003 + number);
+            return due -> analyst.refresh(clock.apply(due)).stream()
+                    .<Analysts.Question>map(statement -> (reader, rate) -> ask(statement, reader, rate, answers, run))
+                    .toList();
+        });
+        return run;
+    }
+
+    /** Of a panel's answers, the one with the lowest lot is checked. */
+    private record Candidate(long lot, Evidence.Answer answer) {}
+
+    private static Stamp ask(
+            Analyst.Statement statement, SampleReader reader, Rate rate, Map<String, Candidate> answers, Run run)
+            throws SQLException {
+        List<List<@Nullable String>> rows = new ArrayList<>();
+        Stamp stamp;
+        try {
+            stamp = reader.read(statement.sql(), rate, rows, Evidence::cells);
+        } catch (SQLException failed) {
+            run.measurements().count("  " + failed.getSQLState() + ", " + statement.panel() + ", " + rate, 1);
+            throw failed;
+        }
+        if (rate.isWhole()) {
+            run.measurements()
+                    .record(Measurements.BY_PANEL + statement.panel() + ":", stamp.end(), stamp.end() - stamp.start());
+            answers.merge(
+                    statement.panel(),
+                    new Candidate(
+                            ThreadLocalRandom.current().nextLong(),
+                            new Evidence.Answer(statement.panel(), statement.sql(), stamp.watermark(), rows)),
+                    (one, other) -> one.lot < other.lot ? one : other);
+        }
+        return stamp;
+    }
+
+    private static void write(
+            Changes changes,
+            double perSecond,
+            LongFunction<Instant> clock,
+            Run run,
+            Queue<Evidence.Replaced> replaced) {
+        Measurements measurements = run.measurements();
+        for (int i = 0; i < changes.all().size(); i++) {
+            long due = run.schedule().startMicros() + (long) (i * 1e6 / perSecond);
+            if (!run.schedule().awaitTurn(due)) {
+                return;
+            }
+            Changes.Change change = changes.all().get(i);
+            changes.table().write(changes.write(change, clock.apply(due))).whenComplete((result, failure) -> {
+                long end = Recorder.nowMicros();
+                if (failure != null) {
+                    measurements.count(Measurements.FAILED_WRITES, 1);
+                    measurements.count(
+                            "write error "
+                                    + MinitableException.from(failure).state().code(),
+                            1);
+                    return;
+                }
+                measurements.record(Measurements.WRITE, end, end - due);
+                if (result.applied() && change.before() != null) {
+                    replaced.add(
+                            Evidence.Replaced.of(changes.table().name(), change.before(), result.commitTimestamp()));
+                }
+            });
+        }
+    }
+
+    /** Has PostgreSQL give the recorded answers again, and fails if any differs. */
+    @Override
+    public void verify() throws IOException, SQLException {
+        if (options.postgres == null) {
+            System.out.println("No value was checked. Give --postgres and a 100% sample for that.");
+            return;
+        }
+        Evidence evidence = Evidence.gather(historyDir);
+        Path folder = Files.createTempDirectory("minitable-oracle-");
+        PostgresServer.prepare(folder);
+        PostgresServer server = new PostgresServer(options.postgres, folder.resolve("data"), options.postgresPort);
+        AtomicInteger wrong = new AtomicInteger();
+        try (MinitableClient client = target.newClient()) {
+            server.initialize("C.UTF-8");
+            server.start(List.of(
+                    "fsync = off",
+                    "jit = off",
+                    "work_mem = 256MB",
+                    "max_worker_processes = 32",
+                    "max_parallel_workers = 32",
+                    "max_parallel_workers_per_gather = 6"));
+            Oracle oracle = new Oracle(server);
+            Crew loaders = new Crew();
+            for (Corpus.Table table : corpus.tables()) {
+                loaders.start(Crew.PLATFORM_THREAD, () -> {
+                    try (Connection source = target.connect(SETUP_TIMEOUT)) {
+                        oracle.load(table.name(), client.table(table.name()).schema(), source, evidence.replaced());
+                    }
+                });
+            }
+            loaders.await();
+            Queue<Evidence.Answer> unchecked = new ConcurrentLinkedQueue<>(evidence.answers());
+            Crew checkers = new Crew();
+            for (int i = 0; i < CHECKS_AT_ONCE; i++) {
+                checkers.start(Crew.PLATFORM_THREAD, () -> check(oracle, unchecked, wrong));
+            }
+            checkers.await();
+        } finally {
+            server.stop();
+            Folders.delete(folder);
+        }
+        System.out.println(evidence.answers().size() + " answers were checked, and " + wrong + " were wrong");
+        if (wrong.get() > 0) {
+            throw SqlState.DATA_CORRUPTED.error("some answers differ from PostgreSQL's");
+        }
+    }
+
+    private static void check(Oracle oracle, Queue<Evidence.Answer> unchecked, AtomicInteger wrong)
+            throws SQLException {
+        for (Evidence.Answer answer = unchecked.poll(); answer != null; answer = unchecked.poll()) {
+            String fault = oracle.fault(answer).orElse(null);
+            if (fault != null) {
+                wrong.incrementAndGet();
+                System.out.println(
+                        answer.panel() + " at " + answer.watermark() + " had " + fault + "\n" + answer.sql());
+            }
+        }
+    }
+}
