@@ -257,3 +257,40 @@ select g, n from generate_series(timestamptz '2024-12-31', '2023-04-03', '-1 mon
 select g, g + make_interval(months => 1, days => -30 * n), g + make_interval(months => n, days => 1) from generate_series(timestamptz '2024-02-09 02:30', '2024-02-12', '1 day') g, generate_series(0, 1) n order by g, n
 select g from (values (5 * interval '1 hour'), (interval '1 day 90 minutes'), (null)) v(step), generate_series(timestamptz '2024-11-01', '2024-11-06', step) g order by 1
 select to_timestamp(to_char(placed, 'YYYY-MM-DD HH:MI'), 'YYYY-MM-DD HH:MI') from sales order by id limit 100
+-- A subquery runs only where CASE or coalesce reaches it.
+select l.code, case when exists (select 1 from docs where lang = l.code) then (select 100000 / count(*) from docs where lang = l.code) else 0 end from langs l order by 1
+select m.id, case when m.id = 3 then (select n.i from mixed n where n.id between 3 and m.id) end from mixed m order by 1
+select m.id, coalesce(nullif(m.id, 3), (select n.i from mixed n where n.id between 3 and m.id), (select id from mixed)) from mixed m where m.id > 3 order by 1
+select m.id, coalesce(m.i, m.s, (select 7 / (m.id - 5)), (select id from mixed)) from mixed m order by 1
+select code, case when code = 'zz' then (select code from langs) when code = 'yy' then (select (1 / count(*))::text from vacant) else name end from langs order by 1
+select m.id, case when m.i = 0 then -1 when (select 1000 / m.i) > 5 then 1 when m.s = 0 then -2 when m.s in (select 100 / m.s from langs) then 2 else (select count(*) / m.s from langs) end from mixed m order by 1
+select m.id from mixed m where case when m.i <> 0 then exists (select 1 from langs where length(name) > 100 / m.i) else true end order by 1
+select m.id from mixed m where m.i <> 0 and case when 100 / m.i > 5 then (select 100 / count(*) from langs where m.i < 20) > 1 end order by 1
+select m.ok, sum(case when m.s <> 0 then (select max(length(name)) / m.s from langs) end), count(*) filter (where case when m.i <> 0 then (select 5 / m.i) = 1 end), sum((select 100 / m.i)) filter (where m.i <> 0) from mixed m group by 1 order by 1
+select m.id, case when m.s > 0 then array(select length(name) * 100 / m.s from langs order by name desc limit 3) end from mixed m order by 1
+select m.id, case when m.s <> 0 then (select case when m.i <> 0 then (select 1000 / m.i / m.s from langs where code = 'en') else 1 / m.s end) end from mixed m order by 1
+select m.id, case when m.s <> 0 then (select round(avg(length(name)) / m.s, 3) from langs) end, case when m.i <> 0 then (select 1.0 / m.i) end from mixed m order by 1
+select m.id, sum(case when m.i <> 0 then (select 100 / m.i) end) over (order by m.id) from mixed m order by 1
+select m.id, l.code from mixed m join langs l on case when m.s <> 0 then (select 50 / m.s) = length(l.name) end order by 1, 2
+select case when (select count(*) from vacant) > 0 then (select 1 / count(*) from vacant) else 0 end, coalesce((select max(code) from langs), (select code from langs))
+values (case when (select count(*) from vacant) > 0 then (select code from langs) else 'none' end)
+select o.region, case when count(*) < 0 then (select code from langs where name > o.region) else (select min(code) || o.region from langs) end from orders o group by 1 order by 1
+select m.id, case when m.id < 4 then (with recursive r(n) as (select 1 union all select n + 1 from r where n < 5) select sum(100 / n) from r) end, case when m.id > 3 then (select x / 2 from (select row_number() over (order by code) x from langs) r order by x desc limit 1) end from mixed m order by 1
+-- Grouping sets for an outer row that matches nothing.
+select l.code, r.* from langs l cross join lateral (select status, grouping(status), count(*) from docs where lang = l.code group by rollup (status)) r order by 1, 2, 3
+select l.code, r.* from langs l left join lateral (select status, bytes > 9000 big, grouping(status, bytes > 9000) g, count(*), sum(bytes), count(bytes) + 1 from docs where lang = l.code group by cube (1, 2)) r on true order by 1, 2, 3, 4
+select l.code, r.* from langs l, lateral (select status, bytes > 9000, grouping(status), count(*) from docs where lang = l.code group by grouping sets (1, 2)) r order by 1, 2, 3, 4
+select l.code, r.* from langs l, lateral (select count(*), regr_count(bytes, score) from docs where lang = l.code group by grouping sets ((), ())) r order by 1
+select l.code, r.* from langs l, lateral (select status, count(*) from docs where lang = l.code group by grouping sets ((status), (), ())) r order by 1, 2, 3
+select l.code, (select count(*) from docs where lang = l.code group by rollup (status) having grouping(status) = 1), exists (select from docs where lang = l.code group by rollup (status)), array(select grouping(status) from docs where lang = l.code group by rollup (status) order by 1) from langs l order by 1
+select l.code, r.* from langs l, lateral (select count(*), regr_count(bytes, score), count(distinct status), count(*) filter (where bytes > 0), coalesce(sum(bytes), -1) from docs where lang = l.code) r order by 1
+-- The edge of a frame never moves back.
+select id, count(*) over (order by placed range '1 month' preceding), sum(qty) over (order by placed range between current row and '1 month' following), count(*) over (partition by state order by placed desc range between '3 months' preceding and '1 month' following) from sales order by id
+select account_id, at, count(*) over (order by at range between '2 months' preceding and '1 month' preceding), first_value(at) over (order by at desc range '1 month 1 hour' preceding) from hits order by 1, 2
+select url, count(*) over (order by fetched range '1 day' preceding), count(*) over (order by fetched range between '1 day' following and '2 days' following) from docs order by url
+select id, count(*) over (order by shipped nulls first range between '1 month' preceding and '1 month' following), count(*) over (order by placed::date range '1 month' preceding) from sales order by id
+-- An expression around a key of GROUP BY.
+select to_char(date_trunc('month', day), 'YYYY-MM'), count(*) from orders group by date_trunc('month', day) order by 1
+select date_trunc('week', day)::date, extract(year from date_trunc('week', day)), date_trunc('year', date_trunc('week', day)), date_trunc('week', day) + interval '1 day', date_trunc('week', day)::text, date_trunc('week', day) at time zone 'UTC' from orders group by date_trunc('week', day) order by 1
+select date_trunc('day', fetched)::date, to_char(date_trunc('day', fetched), 'Dy'), extract(epoch from date_trunc('day', fetched)) from docs group by date_trunc('day', fetched) order by 1
+select (fetched::timestamp)::timestamptz, date_trunc('hour', fetched::timestamp) at time zone 'UTC' from docs group by fetched::timestamp order by 1, 2 limit 9

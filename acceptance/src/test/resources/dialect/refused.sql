@@ -36,3 +36,4 @@ select json_agg(e) from (select null::int) e
 select rank(100) within group (order by ms) from hits
 select * from jsonb_to_record('{"a": 1}') r(a int)
 select regexp_match(t, '.((c+.+))??c??$') from mixed
+select l.code, r.* from langs l, lateral (select random() < 2, count(*) from docs where lang = l.code group by rollup (1)) r

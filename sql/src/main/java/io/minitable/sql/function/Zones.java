@@ -77,11 +77,12 @@ final class Zones {
                 : Scalars.call("to instant", local, Constant.text(zone.getId()));
     }
 
-    /** The same microseconds under the other type: an instant's local time in UTC, or the reverse. */
+    /**
+     * The same microseconds under the other type: an instant's local time in UTC, or the reverse. It prints as nothing. The
+     * value stays whole even if it was relabelled itself, since it may be a key of {@code GROUP BY}.
+     */
     static Scalar relabel(Scalar value, SqlType type) {
-        return value instanceof Scalar.Cast cast && cast.value().type().equals(type)
-                ? cast.value()
-                : new Scalar.Cast(value, type);
+        return new Scalar.Cast(value, type);
     }
 
     private static Scalar shifted(String operator, Scalar local, ZoneId zone) {

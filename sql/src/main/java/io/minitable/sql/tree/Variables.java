@@ -5,7 +5,17 @@ import io.minitable.sql.type.SqlType;
 
 /** Hands out the variables of one statement, to the binder and then to whoever rewrites its tree. */
 public final class Variables {
+    /** Beyond the variables of any statement, whose parts are counted and limited. */
+    private static final int FIRST_FOR_EMITTER = 1_000_000_000;
+
     private int nextId;
+
+    /** For the last rewrites of a finished plan, whose variables never leave the SQL that is printed from it. */
+    public static Variables forEmitter() {
+        var variables = new Variables();
+        variables.nextId = FIRST_FOR_EMITTER;
+        return variables;
+    }
 
     public Variable create(String name, SqlType type) {
         return new Variable(nextId++, name, type);

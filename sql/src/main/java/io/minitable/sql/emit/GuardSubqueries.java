@@ -1,0 +1,209 @@
+package io.minitable.sql.emit;
+
+import io.minitable.sql.function.Comparisons;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a subquery that can fail from the rows for which {@code CASE} or {@code coalesce} does not reach it. DuckDB turns
+ * a subquery into a join, which runs for every row before the choice is made. So the choice becomes a column of the
+ * operator's input, and the subquery has no rows unless it is chosen.
+ *
+ * <pre>
+ * SELECT CASE WHEN n &gt; 0 THEN (SELECT x / n FROM u) END FROM t
+ *   →  SELECT CASE WHEN branch = 0 THEN (SELECT x / n FROM u WHERE branch = 0) END
+ *      FROM (SELECT *, CASE WHEN n &gt; 0 THEN 0 ELSE 1 END AS branch FROM t)
+ * </pre>
+ */
+final class GuardSubqueries {
+    private static final Set<String> NEVER_FAILING =
+            Set.of("and", "or", "not", "is null", "is true", "is false", "is distinct from", "in", "case", "coalesce");
+
+    private final Variables variables;
+
+    /** Only an operator with one input has a place for more columns. Elsewhere a choice is repeated. */
+    private final boolean addsColumns;
+
+    /** Each may use those before it. */
+    private final List<Binding> added = new ArrayList<>();
+
+    private GuardSubqueries(Variables variables, boolean addsColumns) {
+        this.variables = variables;
+        this.addsColumns = addsColumns;
+    }
+
+    static Relation rewrite(Relation operator, Variables variables) {
+        if (operator.scalars().stream().noneMatch(GuardSubqueries::isAtRisk)) {
+            return operator;
+        }
+        var guards = new GuardSubqueries(variables, operator.inputs().size() == 1);
+        Relation guarded = operator.map(input -> input, scalar -> guards.guard(scalar, Constant.TRUE));
+        if (guards.added.isEmpty()) {
+            return guarded;
+        }
+        Relation widened = guarded.map(guards::withAddedColumns, scalar -> scalar);
+        return widened.columns().equals(operator.columns())
+                ? widened
+                : new Project(widened, Binding.passThrough(operator.columns()));
+    }
+
+    private Relation withAddedColumns(Relation input) {
+        Relation result = input;
+        for (Binding column : added) {
+            result = new Project(result, Trees.append(Binding.passThrough(result.columns()), column));
+        }
+        return result;
+    }
+
+    /** PostgreSQL computes the expression only in the rows where {@code reached} is true. */
+    private Scalar guard(Scalar scalar, Scalar reached) {
+        if (!isAtRisk(scalar) || (!addsColumns && Scalars.isVolatile(scalar))) {
+            return scalar;
+        }
+        return switch (scalar) {
+            case Call call when call.name().equals("case") -> choice(call.arguments(), call.type(), reached);
+            case Call call when call.name().equals("coalesce") -> firstValue(call.arguments(), call.type(), reached);
+            case Call call ->
+                new Call(call.name(), GuardFailures.argumentsOf(call), call.type()).map(each -> guard(each, reached));
+            case Subquery subquery -> onlyWhere(reached, subquery.map(operand -> guard(operand, reached)));
+            // Its operands may use the lambda's parameters, which mean nothing outside it.
+            case Scalar.Raw raw when raw.template().contains("lambda ") -> raw;
+            default -> scalar.map(operand -> guard(operand, reached));
+        };
+    }
+
+    /** The parts are conditions with their results, and then the result for the other rows. */
+    private Scalar choice(List<Scalar> parts, SqlType type, Scalar reached) {
+        if (IntStream.range(1, parts.size()).noneMatch(index -> isAtRisk(parts.get(index)))) {
+            List<Scalar> guarded = new ArrayList<>(parts);
+            guarded.set(0, guard(parts.getFirst(), reached));
+            return new Call("case", guarded, type);
+        }
+        // A later condition that is at risk needs a guard itself, so it starts a choice inside the last result.
+        int branches = 1;
+        while (2 * branches + 1 < parts.size() && !isAtRisk(parts.get(2 * branches))) {
+            branches++;
+        }
+        List<Scalar> numbered = new ArrayList<>();
+        for (int index = 0; index < branches; index++) {
+            numbered.add(guard(parts.get(2 * index), reached));
+            numbered.add(Scalars.integer(index));
+        }
+        numbered.add(Scalars.integer(branches));
+        Scalar branch = column(nullUnless(reached, new Call("case", numbered, SqlType.INTEGER)));
+        List<Scalar> guarded = new ArrayList<>();
+        for (int index = 0; index < branches; index++) {
+            Scalar taken = Scalars.call("=", branch, Scalars.integer(index));
+            guarded.add(taken);
+            guarded.add(guard(parts.get(2 * index + 1), taken));
+        }
+        List<Scalar> rest = parts.subList(2 * branches, parts.size());
+        guarded.add(guard(
+                rest.size() == 1 ? rest.getFirst() : new Call("case", rest, type),
+                Scalars.call("=", branch, Scalars.integer(branches))));
+        return new Call("case", guarded, type);
+    }
+
+    private Scalar firstValue(List<Scalar> operands, SqlType type, Scalar reached) {
+        List<Scalar> before = new ArrayList<>(List.of(guard(operands.getFirst(), reached)));
+        for (Scalar operand : operands.subList(1, operands.size())) {
+            if (isAtRisk(operand)) {
+                Scalar found = column(nullUnless(reached, new Call("coalesce", before, type)));
+                Scalar missing = column(Scalars.and(List.of(reached, Scalars.call("is null", found))));
+                before = new ArrayList<>(List.of(found, guard(operand, missing)));
+            } else {
+                before.add(operand);
+            }
+        }
+        return new Call("coalesce", before, type);
+    }
+
+    private Scalar column(Scalar value) {
+        if (!addsColumns) {
+            return value;
+        }
+        added.add(variables.bind("choice", value));
+        return added.getLast().variable();
+    }
+
+    private static Scalar nullUnless(Scalar condition, Scalar value) {
+        return condition.equals(Constant.TRUE)
+                ? value
+                : new Call("case", List.of(condition, value, new Constant(null, value.type())), value.type());
+    }
+
+    private static Scalar onlyWhere(Scalar reached, Subquery subquery) {
+        if (reached.equals(Constant.TRUE) || !canFail(subquery)) {
+            return subquery;
+        }
+        Relation guarded = Trees.rewrite(subquery.relation(), operator -> {
+            if (operator.scalars().stream().noneMatch(GuardSubqueries::canFail)) {
+                return operator;
+            }
+            return operator.map(
+                    input -> filtered(input, reached),
+                    scalar -> operator instanceof Values ? nullUnless(reached, scalar) : scalar);
+        });
+        return subquery.withRelation(mayHaveTooManyRows(subquery) ? filtered(guarded, reached) : guarded);
+    }
+
+    /** The filter goes under a sort, whose order it would not keep. */
+    private static Relation filtered(Relation relation, Scalar condition) {
+        return switch (relation) {
+            case Project _, Sort _, Limit _ -> relation.map(input -> filtered(input, condition), scalar -> scalar);
+            case Filter filter when filter.condition().equals(condition) -> filter;
+            default -> new Filter(relation, condition);
+        };
+    }
+
+    private static boolean isAtRisk(Scalar scalar) {
+        return Scalars.contains(scalar, part -> part instanceof Subquery && canFail(part));
+    }
+
+    private static boolean canFail(Scalar scalar) {
+        return Scalars.contains(scalar, part -> switch (part) {
+            case Call call -> !NEVER_FAILING.contains(call.name()) && !Comparisons.isComparison(call.name());
+            case Scalar.Cast _, Scalar.Raw _ -> true;
+            case Subquery subquery -> mayHaveTooManyRows(subquery) || canFail(subquery.relation());
+            default -> false;
+        });
+    }
+
+    private static boolean canFail(Relation relation) {
+        return relation.scalars().stream().anyMatch(GuardSubqueries::canFail)
+                || relation.inputs().stream().anyMatch(GuardSubqueries::canFail);
+    }
+
+    private static boolean mayHaveTooManyRows(Subquery subquery) {
+        return subquery.kind() == Scalar.SubqueryKind.SCALAR && !hasAtMostOneRow(subquery.relation());
+    }
+
+    private static boolean hasAtMostOneRow(Relation relation) {
+        return switch (relation) {
+            case Aggregation aggregation ->
+                aggregation.keys().isEmpty() && aggregation.groupingSets().isEmpty();
+            case Limit limit -> limit.count() <= 1;
+            case Values values -> values.rows().size() <= 1;
+            case Project _, Filter _, Sort _ -> hasAtMostOneRow(relation.inputs().getFirst());
+            default -> false;
+        };
+    }
+}
