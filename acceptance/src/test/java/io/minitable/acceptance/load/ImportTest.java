@@ -6,6 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import com.google.common.io.Resources;
+import java.io.ByteArrayOutputStream;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.engine.Engine;
@@ -117,40 +121,118 @@ class ImportTest {
 
     @Test
     void aGzippedFileLoads() throws IOException, SQLException {
-        Path file = folder.resolve("f.csv.gz");
-        try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
-            out.write(CSV.getBytes(UTF_8));
-        }
-
-        assertLoads(file, "");
+        assertLoads(Files.write(folder.resolve("f.csv.gz"), gzipped(CSV)), "");
     }
 
     @Test
     void aParquetFileLoadsWhateverItsName() throws IOException, SQLException {
-        try (Engine engine = Engine.open(folder, 64 << 20, 1);
-                EngineSession session = engine.session()) {
-            session.execute(
-                    "COPY (FROM (VALUES ('a', " + Sql.text(ROWS.getFirst().get(1))
-                            + ", 1234.5::DOUBLE, DATE '2024-02-01'), ('b', '', NULL, NULL)) AS t(url, page_title, score, seen)) TO "
-                            + Sql.text(engine.directory().resolve("f.parquet").toString()));
-        }
+        Path made = parquet("FROM (VALUES ('a', " + Sql.text(ROWS.getFirst().get(1))
+                + ", 1234.5::DOUBLE, DATE '2024-02-01'), ('b', '', NULL, NULL)) AS t(url, page_title, score, seen)");
 
-        assertLoads(Files.move(folder.resolve("f.parquet"), folder.resolve("it's [1]*.parquet")), "");
+        assertLoads(Files.move(made, folder.resolve("it's [1]*.parquet")), "");
     }
 
     @Test
     void aZeroByteInParquetTextShiftsNoColumn() throws IOException, SQLException {
-        try (Engine engine = Engine.open(folder, 64 << 20, 1);
-                EngineSession session = engine.session()) {
-            session.execute("COPY (SELECT 'a' || chr(0) || '=b' AS url, NULL AS page_title) TO "
-                    + Sql.text(engine.directory().resolve("made.parquet").toString()));
-        }
+        Path made = parquet("SELECT 'a' || chr(0) || '=b' AS url, NULL AS page_title");
 
         aBadFileNamesItsLineAndCauseAndWritesNothing(
-                "f.parquet", Files.readAllBytes(folder.resolve("made.parquet")), "row 1: a value has a zero byte");
+                "f.parquet", Files.readAllBytes(made), "row 1: a value has a zero byte");
     }
 
-    static Stream<Arguments> badFiles() {
+    private Path parquet(String select) {
+        try (Engine engine = Engine.open(folder, 64 << 20, 1);
+                EngineSession session = engine.session()) {
+            session.execute("COPY (" + select + ") TO "
+                    + Sql.text(engine.directory().resolve("made.parquet").toString()));
+        }
+        return folder.resolve("made.parquet");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            page_title | encode('héllo')                      | ``                     | héllo
+            page_title | {'x': 'nan'::DOUBLE, 'y': [1.5, '-inf'::DOUBLE]} | ``         | {"x":"NaN","y":[1.5,"-Infinity"]}
+            score      | 1.234::DOUBLE                        | --decimal-comma        | 1.234
+            score      | '1.234'                              | --decimal-comma        | 1234
+            status     | 12.000::DECIMAL(9,3)                 | --decimal-comma        | 12
+            seen       | TIMESTAMPTZ '2023-11-14 22:13:00+00' | --time-zone Asia/Tokyo | 2023-11-15
+            seen       | TIMESTAMPTZ '2023-11-14 02:13:00+00' | --time-zone -3.5       | 2023-11-13
+            seen       | TIMESTAMP '2023-11-14 22:13:00'      | --time-zone Asia/Tokyo | 2023-11-14
+            """)
+    void aParquetValueKeepsTheMeaningOfItsType(String column, String value, String options, String stored)
+            throws SQLException {
+        assertThat(run(parquet("SELECT 'a' AS url, " + value + " AS " + column), options))
+                .as("%s", output)
+                .isZero();
+
+        assertThat(cluster.value("SELECT " + column + " FROM " + table)).isEqualTo(stored);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            unhex('ff')          | row 1: a value has a zero byte, or bytes that are not UTF-8
+            {'x': [unhex('ff')]} | column page_title: it holds bytes inside a nested value
+            """)
+    void parquetBytesThatAreNotTextAreRefused(String value, String message) throws IOException, SQLException {
+        byte[] bytes = Files.readAllBytes(parquet("SELECT 'a' AS url, " + value + " AS page_title"));
+
+        aBadFileNamesItsLineAndCauseAndWritesNothing("f.parquet", bytes, message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            f.jsonl | {"url":"a","score":1.234}          | --decimal-comma     | score      | 1.234
+            f.jsonl | {"url":"a","score":"1.234"}        | --decimal-comma     | score      | 1234
+            f.tsv   | url>page_title/a>"x/b>y"           | --no-quotes         | page_title | "x/y"
+            f.tsv   | url>page_title/a>"x/b>y"           | --quotes            | page_title | x/b>y
+            f.tsv   | url>page_title/a>\\N/b>y           | --null \\N          | page_title | y
+            f.tsv   | url>page_title/a>\\N               | --plain-backslashes | page_title | \\N
+            f.csv   | Made,today/url,page_title/a,x      | --skip-lines 1      | page_title | x
+            """)
+    void anOptionSettlesWhatTheFileLeavesOpen(String name, String text, String options, String column, String values)
+            throws IOException, SQLException {
+        UnaryOperator<String> withTabsAndLines = shown -> shown.replace('>', '\t').replace('/', '\n');
+
+        assertThat(run(Files.writeString(folder.resolve(name), withTabsAndLines.apply(text)), options))
+                .as("%s", output)
+                .isZero();
+
+        assertThat(cluster.value("SELECT string_agg(" + column + "::text, e'\\n' ORDER BY url) FROM " + table))
+                .isEqualTo(withTabsAndLines.apply(values));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            0.123 | t     | --decimal-comma  | is not a number with a decimal comma
+            0,123 | t     | --grouped-digits | is not a plain number
+            \\N   | a\\tb | --null \\N       | an escape in a database dump
+            """)
+    void anOptionThatTheFileContradictsStopsIt(String score, String title, String options, String message)
+            throws IOException {
+        Path file = Files.writeString(folder.resolve("f.tsv"), "url\tscore\tpage_title\na\t" + score + "\t" + title);
+
+        assertThat(run(file, options)).isOne();
+
+        assertThat(output.toString()).contains("line 2", message);
+    }
+
+    @Test
+    void aZoneWhoseSignPostgresWouldReverseIsRefused() throws IOException {
+        assertThat(run(Files.writeString(folder.resolve("f.csv"), CSV), "--time-zone +09:00")).isOne();
+
+        assertThat(output.toString()).contains("--time-zone +09:00 is ambiguous");
+    }
+
+    private static byte[] gzipped(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    static Stream<Arguments> badFiles() throws IOException {
         String manyRows =
                 IntStream.range(0, 20_000).mapToObj(i -> "row" + i + ",t,1,\n").collect(Collectors.joining());
         return Stream.of(
@@ -177,6 +259,25 @@ class ImportTest {
                         "{\"url\": \"a\"}\n{\"url\": \"b\"\n{\"url\": \"c\"}\n",
                         "line 2: it is not valid JSON"),
                 file("no key", "f.jsonl", "{\"url\": \"a\"}\n{\"score\": 1}\n", "line 2, column url: null value"),
+                file("half a character", "f.jsonl", "{\"url\": \"a\\ud83db\"}", "line 1, column url: it has half"),
+                file("rows in quotes", "f.tsv", "url\tpage_title\na\t\"Hi\nb\tx\nc\tbye\"\n", "pass --no-quotes"),
+                file("a dump's NULL", "f.tsv", "url\tpage_title\na\t\\N\n", "line 2: it has \\N"),
+                file("joined files", "f.csv", "\uFEFFurl,page_title\na,t\n".repeat(2), "line 3: it repeats the header"),
+                file("joined in another order", "f.csv", "url,page_title\nPage Title,URL\n", "repeats the header"),
+                file("joined rows", "f.csv", CSV + "\uFEFFc,t,1,\n", "line 5: it starts with a byte-order mark"),
+                file("sorted with its header", "f.csv", "a,t,1,\n" + HEADER, "line 1: it looks like a row"),
+                argumentSet("cut in the header", "f.csv.gz", Arrays.copyOf(gzipped(CSV), 20), "gz: it is cut short"),
+                argumentSet(
+                        "cut in the rows",
+                        "f.csv.gz",
+                        Arrays.copyOf(gzipped(HEADER + manyRows), 30_000),
+                        "gz: it is cut short"),
+                file("not gzipped", "f.csv.gz", CSV, "gz: it is damaged, or is not gzipped"),
+                argumentSet(
+                        "a decimal that DuckDB would round",
+                        "f.parquet",
+                        Resources.toByteArray(Resources.getResource("load/wide-decimal.parquet")),
+                        "column score: it holds decimals of 50 digits"),
                 file("not Parquet", "f.parquet", CSV, "cannot be read as Parquet"));
     }
 

@@ -3,12 +3,10 @@ package io.minitable.cli.load;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -25,6 +23,7 @@ final class DelimitedRows implements RowSource {
     private final Header header;
     private final List<Integer> positions;
     private final int namedFields;
+    private final Lookalikes lookalikes;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private long line;
@@ -43,6 +42,7 @@ final class DelimitedRows implements RowSource {
             named--;
         }
         this.namedFields = named;
+        this.lookalikes = new Lookalikes(options, header.format().getDelimiterString(), header.names().subList(0, named), this::place);
     }
 
     static DelimitedRows open(Path file, FileOptions options, Target target, String usualDelimiter) throws IOException {
@@ -52,7 +52,7 @@ final class DelimitedRows implements RowSource {
     }
 
     @Override
-    public @Nullable Map<Integer, Optional<String>> next() throws IOException {
+    public @Nullable Map<Integer, Value> next() throws IOException {
         for (CSVRecord record = nextRecord(); record != null; record = nextRecord()) {
             if (!isBlankFrom(record, 0)) {
                 String first = record.get(0);
@@ -85,24 +85,22 @@ final class DelimitedRows implements RowSource {
         }
     }
 
-    private Map<Integer, Optional<String>> row(CSVRecord record) {
+    private Map<Integer, Value> row(CSVRecord record) {
         if (record.size() < namedFields || !isBlankFrom(record, positions.size())) {
             throw RowSource.badFile(
                     place(),
                     "it has " + record.size() + " values, but there are " + namedFields + " columns",
                     "A value that holds the delimiter or a line break needs quotes. Remove totals and notes.");
         }
-        if (namedFields > 1 && Arrays.asList(record.values()).equals(header.names())) {
-            throw RowSource.badFile(place(), "it repeats the header", "Remove the line.");
-        }
-        Map<Integer, Optional<String>> row = new HashMap<>();
+        lookalikes.check(record.toList());
+        Map<Integer, Value> row = new HashMap<>();
         for (int field = 0; field < Math.min(record.size(), positions.size()); field++) {
             String value = record.get(field);
             if (value != null && !TextFile.isText(value)) {
                 throw text.notText(place());
             }
             if (positions.get(field) != Target.UNKNOWN) {
-                row.put(positions.get(field), Optional.ofNullable(value));
+                row.put(positions.get(field), Value.ofText(value));
             } else if (!isBlank(value) && header.names().get(field).isBlank()) {
                 skipUnnamed(field);
             }

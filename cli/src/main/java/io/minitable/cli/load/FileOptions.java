@@ -25,6 +25,12 @@ final class FileOptions {
     @Option(names = "--no-quotes", description = "Quotation marks are ordinary characters.")
     boolean noQuotes;
 
+    @Option(names = "--quotes", description = "Quotation marks enclose values, even lines that look like rows.")
+    boolean quotes;
+
+    @Option(names = "--plain-backslashes", description = "Backslashes are ordinary characters, even in \\N.")
+    boolean plainBackslashes;
+
     @Option(
             names = "--columns",
             split = ",",

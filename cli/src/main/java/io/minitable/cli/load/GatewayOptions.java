@@ -10,6 +10,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.regex.Pattern;
+import io.minitable.core.SqlState;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Option;
 
 /** Which gateway to connect to, and as whom. A password comes from PGPASSWORD or ~/.pgpass, never from an argument. */
 final class GatewayOptions {
+    private static final Pattern POSIX_OFFSET = Pattern.compile("\\s*([A-Za-z]+[-+]?\\d[\\d:]*|[-+]?\\d+:.*)\\s*");
+
     @Option(names = "--dir", paramLabel = "DIR", description = "A local cluster's folder, instead of a host and port.")
     @Nullable
     Path clusterDir;
@@ -40,6 +44,11 @@ final class GatewayOptions {
     String timeZone = "UTC";
 
     Connection connect() throws IOException, SQLException {
+        if (POSIX_OFFSET.matcher(timeZone).matches()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "--time-zone " + timeZone + " is ambiguous: PostgreSQL counts such an offset westward, and ISO 8601 eastward",
+                    "Name a region, such as Asia/Tokyo, or the hours east of Greenwich, such as 9 or -3.5.");
+        }
         var source = new PGSimpleDataSource();
         source.setServerNames(new String[] {host});
         source.setPortNumbers(new int[] {

@@ -43,6 +43,9 @@ record Header(long line, CSVFormat format, List<String> names) {
                     best = candidate.knownNames(target) > best.knownNames(target) ? candidate : best;
                 }
             }
+            if (best.line > options.skipLines + 1) {
+                best.requireTitle(lines.get((int) (best.line - options.skipLines - 2)));
+            }
         }
         if (best.knownNames(target) == 0) {
             throw RowSource.badFile(
@@ -76,6 +79,18 @@ record Header(long line, CSVFormat format, List<String> names) {
             return new Header(line, format, names);
         } catch (UncheckedIOException notThisFormat) {
             return new Header(line, format, List.of());
+        }
+    }
+
+    /** Sorting or joining files leaves rows above the header, and those must not be skipped as titles. */
+    private void requireTitle(String above) throws IOException {
+        List<String> values = parse(line - 1, above, format).names;
+        long filled = values.stream().filter(value -> !value.isBlank()).count();
+        if (values.size() == names.size() && filled > 1 && 2 * filled > names.size()) {
+            throw RowSource.badFile(
+                    "line " + (line - 1),
+                    "it looks like a row, but the header is below it",
+                    "Move the header up. If the lines above it are titles, pass --skip-lines " + (line - 1) + ".");
         }
     }
 

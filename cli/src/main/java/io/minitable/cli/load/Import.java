@@ -10,7 +10,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,17 +62,16 @@ final class Import {
         }
     }
 
-    private void append(StringBuilder piece, Map<Integer, Optional<String>> row, Spelling spelling) {
+    private void append(StringBuilder piece, Map<Integer, Value> row, Spelling spelling) {
         for (int position = 0; position < target.columns().size(); position++) {
-            Optional<String> given = row.get(position);
+            Value given = row.get(position);
             if (position > 0) {
                 piece.append('\t');
             }
             if (given == null) {
                 piece.append("\\D");
             } else {
-                Optional<String> value = given.isPresent() ? spelling.of(position, given.get()) : given;
-                piece.append(value.map(Import::escape).orElse("\\N"));
+                piece.append(spelling.of(position, given).map(Import::escape).orElse("\\N"));
             }
         }
         piece.append('\n');

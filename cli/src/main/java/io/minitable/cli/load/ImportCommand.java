@@ -3,13 +3,17 @@ package io.minitable.cli.load;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.io.Console;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.zip.ZipException;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -63,17 +67,35 @@ public final class ImportCommand implements Callable<Integer> {
         return 0;
     }
 
-    private long run(Import work) throws IOException, SQLException {
+    private long run(Import work) throws SQLException {
         try {
             return progress ? runWithBar(work) : work.run(_ -> {});
         } catch (MinitableException failure) {
-            String outcome =
-                    failure.is(SqlState.OUTCOME_UNKNOWN) ? "Some rows may have been written." : "Nothing was written.";
-            throw new MinitableException(
-                    failure.state(),
-                    file + ": " + failure.getMessage(),
-                    failure.hint() == null ? outcome : failure.hint() + " " + outcome);
+            throw withOutcome(failure);
+        } catch (UncheckedIOException failure) {
+            throw withOutcome(unreadable(failure.getCause()));
+        } catch (IOException failure) {
+            throw withOutcome(unreadable(failure));
         }
+    }
+
+    private static MinitableException unreadable(IOException failure) {
+        return RowSource.BAD_FILE.error(
+                switch (failure) {
+                    case EOFException _ -> "it is cut short: its compressed data has no end";
+                    case ZipException _ -> "it is damaged, or is not gzipped: " + failure.getMessage();
+                    case AccessDeniedException _ -> "there is no permission to read it";
+                    default -> "it cannot be read: " + failure.getMessage();
+                });
+    }
+
+    private MinitableException withOutcome(MinitableException failure) {
+        String outcome =
+                failure.is(SqlState.OUTCOME_UNKNOWN) ? "Some rows may have been written." : "Nothing was written.";
+        return new MinitableException(
+                failure.state(),
+                file + ": " + failure.getMessage(),
+                failure.hint() == null ? outcome : failure.hint() + " " + outcome);
     }
 
     private static long runWithBar(Import work) throws IOException, SQLException {

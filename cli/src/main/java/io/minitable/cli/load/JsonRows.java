@@ -1,27 +1,22 @@
 package io.minitable.cli.load;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.nio.charset.CharsetEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a JSON Lines file: a sequence of objects, which may also stand in one array. */
 final class JsonRows implements RowSource {
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .build();
-
+    private final CharsetEncoder utf8 = UTF_8.newEncoder();
     private final FileOptions options;
     private final Target target;
     private final TextFile text;
@@ -34,11 +29,11 @@ final class JsonRows implements RowSource {
         this.options = options;
         this.target = target;
         this.text = new TextFile(file, options, options.skipLines);
-        this.parser = JSON.createParser(text.reader());
+        this.parser = NestedJson.LENIENT.createParser(text.reader());
     }
 
     @Override
-    public @Nullable Map<Integer, Optional<String>> next() throws IOException {
+    public @Nullable Map<Integer, Value> next() throws IOException {
         try {
             JsonToken token = parser.nextToken();
             while (token == JsonToken.END_ARRAY
@@ -68,9 +63,9 @@ final class JsonRows implements RowSource {
         }
     }
 
-    private Map<Integer, Optional<String>> row() throws IOException {
+    private Map<Integer, Value> row() throws IOException {
         List<String> keys = new ArrayList<>();
-        List<Optional<String>> values = new ArrayList<>();
+        List<Value> values = new ArrayList<>();
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
             keys.add(key);
             values.add(value(parser.nextToken()));
@@ -79,26 +74,28 @@ final class JsonRows implements RowSource {
             positions = target.positionsOf(keys, options, place());
             names = keys;
         }
-        Map<Integer, Optional<String>> row = new HashMap<>();
+        Map<Integer, Value> row = new HashMap<>();
         for (int i = 0; i < positions.size(); i++) {
+            String value = values.get(i).text();
+            if (positions.get(i) != Target.UNKNOWN && value != null && !utf8.canEncode(value)) {
+                throw RowSource.badFile(
+                        place() + ", column " + keys.get(i),
+                        "it has half of a character: an escape from \\ud800 to \\udfff without its partner",
+                        "The text was probably cut short there. Remove the escape.");
+            }
             row.put(positions.get(i), values.get(i));
         }
         return row;
     }
 
     /** A number keeps the digits that it was written with, and an object or array is stored as its JSON. */
-    private Optional<String> value(JsonToken token) throws IOException {
-        if (token == JsonToken.VALUE_NULL) {
-            return Optional.empty();
+    private Value value(JsonToken token) throws IOException {
+        if (token.isStructStart()) {
+            return Value.ofText(NestedJson.read(parser));
         }
-        if (!token.isStructStart()) {
-            return Optional.of(parser.getText());
-        }
-        var nested = new StringWriter();
-        try (JsonGenerator out = JSON.createGenerator(nested)) {
-            out.copyCurrentStructureExact(parser);
-        }
-        return Optional.of(nested.toString());
+        return new Value(
+                token == JsonToken.VALUE_NULL ? null : parser.getText(),
+                token.isNumeric() ? Value.Kind.NUMBER : Value.Kind.TEXT);
     }
 
     @Override

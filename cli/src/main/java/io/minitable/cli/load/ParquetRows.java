@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,7 @@ final class ParquetRows implements RowSource {
     private final Path scratch;
     private final Engine engine;
     private final EngineSession session;
+    private final List<ParquetColumn> columns;
     private final List<Integer> positions;
     private final long rowCount;
     private final ResultCursor cursor;
@@ -44,13 +44,18 @@ final class ParquetRows implements RowSource {
         engine = Engine.open(scratch, MEMORY_BYTES, 2, List.of(link));
         session = engine.session();
         try {
-            String rows = "read_parquet(" + Sql.text(link.toString()) + ")";
-            List<@Nullable Object[]> columns = session.queryAll("DESCRIBE FROM " + rows);
+            String input = Sql.text(link.toString());
+            columns = ParquetColumn.describe(session, input);
+            positions = target.positionsOf(columns.stream().map(ParquetColumn::name).toList(), options, "its schema");
             var texts = new StringJoiner(", chr(0), ", "concat(", ")");
-            columns.forEach(column ->
-                    texts.add("'" + PRESENT + "' || " + asText(Sql.identifier(text(column[0])), text(column[1]))));
-            positions = target.positionsOf(
-                    columns.stream().map(column -> text(column[0])).toList(), options, "its schema");
+            for (int i = 0; i < columns.size(); i++) {
+                int position = positions.get(i);
+                texts.add(
+                        position == Target.UNKNOWN
+                                ? "''"
+                                : "'" + PRESENT + "' || " + columns.get(i).textSql(target.types().get(position)));
+            }
+            String rows = "read_parquet(" + input + ")";
             rowCount = (Long) requireNonNull(
                     session.queryAll("SELECT count(*) FROM " + rows).getFirst()[0]);
             cursor = session.query("SELECT " + texts + " FROM " + rows);
@@ -60,28 +65,13 @@ final class ParquetRows implements RowSource {
         }
     }
 
-    private static String text(@Nullable Object value) {
-        return (String) requireNonNull(value);
-    }
-
-    private static String asText(String column, String type) {
-        if (type.equals("BLOB")) {
-            return "'\\x' || hex(" + column + ")";
-        }
-        if (type.endsWith("]") || type.startsWith("STRUCT") || type.startsWith("MAP")) {
-            return "CAST(to_json(" + column + ") AS VARCHAR)";
-        }
-        String text = "CAST(" + column + " AS VARCHAR)";
-        return type.matches("DATE|TIMESTAMP.*") ? "regexp_replace(" + text + ", ' \\(BC\\)(.*)', '\\1 BC')" : text;
-    }
-
     private MinitableException unreadable(MinitableException failure) {
         return BAD_FILE.error("it cannot be read as Parquet: "
                 + failure.getMessage().replaceAll(" ?['\"]\\S*input.parquet['\"]", ""));
     }
 
     @Override
-    public @Nullable Map<Integer, Optional<String>> next() {
+    public @Nullable Map<Integer, Value> next() throws IOException {
         @Nullable Object[] values;
         try {
             values = cursor.next();
@@ -92,16 +82,16 @@ final class ParquetRows implements RowSource {
             return null;
         }
         row++;
-        List<String> fields = FIELDS.splitToList(text(values[0]));
+        List<String> fields = FIELDS.splitToList((String) requireNonNull(values[0]));
         if (fields.size() != positions.size()) {
-            throw RowSource.badFile(place(), "a value has a zero byte", "Text cannot hold one. Remove it.");
+            throw RowSource.badFile(place(), "a value has a zero byte, or bytes that are not UTF-8", "Only a column of type bytea can hold those, from a binary column.");
         }
-        Map<Integer, Optional<String>> byPosition = new HashMap<>();
+        Map<Integer, Value> byPosition = new HashMap<>();
         for (int i = 0; i < fields.size(); i++) {
             String field = fields.get(i);
             byPosition.put(
                     positions.get(i),
-                    field.isEmpty() ? Optional.empty() : Optional.of(field.substring(PRESENT.length())));
+                    columns.get(i).value(field.isEmpty() ? null : field.substring(PRESENT.length())));
         }
         return byPosition;
     }

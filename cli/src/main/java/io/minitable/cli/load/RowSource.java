@@ -5,16 +5,15 @@ import io.minitable.core.SqlState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A file's rows, in order. */
 interface RowSource extends Closeable {
     SqlState BAD_FILE = new SqlState("22P04");
 
-    /** The next row's values by the position of their column, empty for NULL, or null after the last row. */
+    /** The next row's values by the position of their column, or null after the last row. */
     @Nullable
-    Map<Integer, Optional<String>> next() throws IOException;
+    Map<Integer, Value> next() throws IOException;
 
     /** Where the latest row starts, such as {@code line 7}. */
     String place();

@@ -1,7 +1,11 @@
 package io.minitable.cli.load;
 
 import io.minitable.cli.load.FileOptions.DateOrder;
+import io.minitable.core.MinitableException;
+import io.minitable.sql.value.PgType;
+import io.minitable.sql.value.TextValues;
 import java.sql.Types;
+import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -11,10 +15,10 @@ import java.util.regex.Pattern;
 final class Spelling {
     private static final Pattern YEAR_LAST = Pattern.compile("\\s*(\\d{1,2})[-./](\\d{1,2})[-./](\\d+)(.*)");
     private static final Pattern WITH_DECIMAL_COMMA =
-            Pattern.compile("\\s*[-+]?(\\d{1,3}([.\\h']\\d{3})+|\\d*)(,\\d*)?([eE][-+]?\\d+)?\\s*");
+            Pattern.compile("\\s*[-+]?([1-9]\\d{0,2}([.\\h']\\d{3})+|\\d*)(,\\d*)?([eE][-+]?\\d+)?\\s*");
     private static final Pattern WITH_GROUPED_DIGITS =
-            Pattern.compile("\\s*[-+]?\\d{1,3}([,\\h']\\d{3})+(\\.\\d*)?\\s*");
-    private static final Pattern WHOLE_WITH_POINT = Pattern.compile("(-?\\d+)\\.0{1,2}");
+            Pattern.compile("\\s*[-+]?[1-9]\\d{0,2}([,\\h']\\d{3})+(\\.\\d*)?\\s*");
+    private static final Pattern WHOLE_WITH_POINT = Pattern.compile("(-?\\d+)\\.(0+)");
 
     private final FileOptions options;
     private final Target target;
@@ -27,28 +31,45 @@ final class Spelling {
     }
 
     /** The value for the column at a position, or nothing for NULL. */
-    Optional<String> of(int position, String value) {
+    Optional<String> of(int position, Value value) {
         int type = target.types().get(position);
         boolean canBeEmpty = type == Types.VARCHAR || type == Types.BINARY;
-        if (options.nulls.contains(value) || (!canBeEmpty && value.isBlank())) {
+        String text = value.text();
+        if (text == null || options.nulls.contains(text) || (!canBeEmpty && text.isBlank())) {
             return Optional.empty();
         }
+        boolean isNumber = value.kind() == Value.Kind.NUMBER;
         return Optional.of(
                 switch (type) {
-                    case Types.SMALLINT, Types.INTEGER, Types.BIGINT -> whole(number(position, value));
-                    case Types.REAL, Types.DOUBLE, Types.NUMERIC -> number(position, value);
-                    case Types.DATE, Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE -> date(position, value);
-                    default -> value;
+                    case Types.SMALLINT, Types.INTEGER, Types.BIGINT ->
+                        whole(isNumber ? text : number(position, text), isNumber);
+                    case Types.REAL, Types.DOUBLE, Types.NUMERIC -> isNumber ? text : number(position, text);
+                    case Types.DATE, Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE ->
+                        value.kind() == Value.Kind.INSTANT ? inSessionZone(position, text) : date(position, text);
+                    default -> text;
                 });
     }
 
-    /** Data frames write the integers of a column that has gaps as 12.0. Three zeros might be a group of digits. */
-    private static String whole(String number) {
+    /** Data frames write the integers of a column that has gaps as 12.0. In text, three zeros might be a group of digits. */
+    private static String whole(String number, boolean hasNoGroups) {
         if (number.indexOf('.') < 0) {
             return number;
         }
         Matcher whole = WHOLE_WITH_POINT.matcher(number);
-        return whole.matches() ? whole.group(1) : number;
+        return whole.matches() && (hasNoGroups || whole.group(2).length() < 3) ? whole.group(1) : number;
+    }
+
+    /** A {@code date} or a {@code timestamp} takes the fields as they are written, and ignores their offset. */
+    private String inSessionZone(int position, String instant) {
+        if (target.zone().normalized().equals(ZoneOffset.UTC)) {
+            return instant;
+        }
+        try {
+            return TextValues.format(
+                    PgType.TIMESTAMPTZ, TextValues.parse(PgType.TIMESTAMPTZ, instant, target.zone()), target.zone());
+        } catch (MinitableException outOfRange) {
+            throw bad(position, instant, "is out of range", "Correct the value, or name it with --null.");
+        }
     }
 
     private String number(int position, String value) {

@@ -1,9 +1,13 @@
 package io.minitable.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.sql.value.TimeZones;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,8 +19,9 @@ import org.postgresql.PGConnection;
  *
  * @param sqlName quoted
  * @param types from {@link java.sql.Types}
+ * @param zone that of the session
  */
-record Target(String sqlName, List<String> columns, List<Integer> types) {
+record Target(String sqlName, List<String> columns, List<Integer> types, ZoneId zone) {
     static final int UNKNOWN = -1;
 
     static Target describe(Connection connection, String table) throws SQLException {
@@ -30,7 +35,8 @@ record Target(String sqlName, List<String> columns, List<Integer> types) {
                 types.add(metadata.getColumnType(column));
             }
         }
-        return new Target(sqlName, columns, types);
+        String zone = requireNonNull(connection.unwrap(PGConnection.class).getParameterStatus("TimeZone"));
+        return new Target(sqlName, columns, types, TimeZones.parse(zone));
     }
 
     /** The column that a file means by a name: that with exactly the name, or the only one like "Page Size" to page_size. */

@@ -1,0 +1,104 @@
+package io.minitable.cli.load;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Stops at a row of a delimited file that is well formed, and yet probably not what the file means. */
+final class Lookalikes {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final String DUMPED_NULL = "\\N";
+    private static final Pattern DUMPED_ESCAPE = Pattern.compile("\\\\[\\\\bfnrtv]");
+
+    private final FileOptions options;
+    private final String delimiter;
+    private final int columns;
+    private final Set<String> names;
+    private final Supplier<String> place;
+
+    /** Commas and semicolons come with quotes. Files with other delimiters often have none. */
+    private final boolean doubtsQuotes;
+
+    private final boolean isDump;
+
+    Lookalikes(FileOptions options, String delimiter, List<String> names, Supplier<String> place) {
+        this.options = options;
+        this.delimiter = delimiter;
+        this.columns = names.size();
+        this.names = names.stream().map(Lookalikes::plain).collect(toUnmodifiableSet());
+        this.place = place;
+        this.doubtsQuotes = !options.quotes && !delimiter.equals(",") && !delimiter.equals(";");
+        this.isDump = delimiter.equals("\t") && options.nulls.contains(DUMPED_NULL);
+    }
+
+    /** The row has at least a value for each name. */
+    void check(List<? extends @Nullable String> row) {
+        String first = Objects.requireNonNullElse(row.getFirst(), "");
+        if (columns > 1 && names.contains(plain(first)) && isHeader(row)) {
+            throw RowSource.badFile(place.get(), "it repeats the header", "Remove the line.");
+        }
+        if (first.startsWith(BYTE_ORDER_MARK)) {
+            throw RowSource.badFile(
+                    place.get(),
+                    "it starts with a byte-order mark, as where two files were joined",
+                    "Import the files one by one.");
+        }
+        for (String value : row) {
+            if (value != null && !options.plainBackslashes && value.indexOf('\\') >= 0) {
+                checkBackslashes(value);
+            }
+            if (value != null && doubtsQuotes && (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0)) {
+                checkLineBreaks(row);
+            }
+        }
+    }
+
+    private boolean isHeader(List<? extends @Nullable String> row) {
+        return row.stream()
+                .limit(columns)
+                .map(value -> plain(Objects.requireNonNullElse(value, "")))
+                .collect(toUnmodifiableSet())
+                .equals(names);
+    }
+
+    /** Quotes after a byte-order mark are still in the value. */
+    private static String plain(String name) {
+        String unmarked = name.startsWith(BYTE_ORDER_MARK) ? name.substring(1).replace("\"", "") : name;
+        return unmarked.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+    }
+
+    private void checkBackslashes(String value) {
+        if (value.equals(DUMPED_NULL) && !options.nulls.contains(DUMPED_NULL)) {
+            throw RowSource.badFile(
+                    place.get(),
+                    "it has \\N, which is how a database dump writes NULL",
+                    "If it means NULL, pass --null '\\N'. If it is text, pass --plain-backslashes.");
+        }
+        if (isDump && DUMPED_ESCAPE.matcher(value).find()) {
+            throw RowSource.badFile(
+                    place.get(),
+                    "it has a backslash that is an escape in a database dump",
+                    "Load a dump with psql's \\copy. If the backslash is text, pass --plain-backslashes.");
+        }
+    }
+
+    private void checkLineBreaks(List<? extends @Nullable String> row) {
+        String text = row.stream().map(value -> Objects.toString(value, "")).collect(joining(delimiter));
+        if (text.lines()
+                .filter(line -> !line.isEmpty())
+                .allMatch(line -> Splitter.on(delimiter).splitToList(line).size() >= columns)) {
+            throw RowSource.badFile(
+                    place.get(),
+                    "a quotation mark here joins lines that each look like a row",
+                    "If they are rows, pass --no-quotes. If they are one value, pass --quotes.");
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.minitable.cli.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.engine.EngineSession;
+import io.minitable.engine.Sql;
+import java.io.IOException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a Parquet file, and how its values become PostgreSQL's text.
+ *
+ * @param type as DuckDB names it
+ * @param decimalDigits the most that any decimal in it has
+ */
+record ParquetColumn(String name, String type, long decimalDigits, Value.Kind kind, boolean isNested) {
+    /** DuckDB reads a wider decimal as a double. */
+    private static final int MAX_DECIMAL_DIGITS = 38;
+
+    private static final Pattern NESTED = Pattern.compile("(?s).*]|(STRUCT|MAP|VARIANT).*");
+    private static final Pattern NUMBER = Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?|FLOAT|DOUBLE|DECIMAL.*");
+    private static final Pattern INSTANT = Pattern.compile("TIMESTAMP.*(TZ|TIME ZONE).*");
+    private static final Pattern HOLDS_BYTES = Pattern.compile("\\bBLOB[,)\\[]");
+
+    /** The file is given as an SQL literal. */
+    static List<ParquetColumn> describe(EngineSession session, String file) {
+        Iterator<@Nullable Object[]> schema = session.queryAll(
+                        "SELECT CAST(coalesce(num_children, 0) AS BIGINT), CAST(coalesce(precision, 0) AS BIGINT)"
+                                + " FROM parquet_schema(" + file + ") OFFSET 1")
+                .iterator();
+        List<ParquetColumn> columns = new ArrayList<>();
+        for (@Nullable Object[] described : session.queryAll("DESCRIBE FROM read_parquet(" + file + ")")) {
+            String type = (String) requireNonNull(described[1]);
+            boolean nested = NESTED.matcher(type).matches();
+            columns.add(new ParquetColumn(
+                    (String) requireNonNull(described[0]),
+                    type,
+                    decimalDigits(schema),
+                    nested ? Value.Kind.TEXT : kindOf(type),
+                    nested));
+        }
+        return columns;
+    }
+
+    /** Takes one field from the schema, which lists the fields inside each right after it. */
+    private static long decimalDigits(Iterator<@Nullable Object[]> schema) {
+        long digits = 0;
+        for (long fields = 1; fields > 0; fields--) {
+            @Nullable Object[] field = schema.next();
+            fields += (Long) requireNonNull(field[0]);
+            digits = Math.max(digits, (Long) requireNonNull(field[1]));
+        }
+        return digits;
+    }
+
+    private static Value.Kind kindOf(String type) {
+        if (NUMBER.matcher(type).matches()) {
+            return Value.Kind.NUMBER;
+        }
+        return INSTANT.matcher(type).matches() ? Value.Kind.INSTANT : Value.Kind.TEXT;
+    }
+
+    /** DuckDB SQL for the text that a column of a type from {@link Types} is given. */
+    String textSql(int targetType) {
+        String column = Sql.identifier(name);
+        if (decimalDigits > MAX_DECIMAL_DIGITS) {
+            throw unreadable("decimals of " + decimalDigits + " digits, and only " + MAX_DECIMAL_DIGITS
+                    + " can be read exactly");
+        }
+        if (isNested) {
+            if (HOLDS_BYTES.matcher(type).find()) {
+                throw unreadable("bytes inside a nested value, which JSON cannot hold");
+            }
+            return "CAST(to_json(" + column + ") AS VARCHAR)";
+        }
+        if (type.equals("BLOB")) {
+            // Some writers do not mark text as text, or a UUID as a UUID.
+            String text = "CASE WHEN " + column + " IS NOT NULL THEN coalesce(try(decode(" + column + ")), chr(0)) END";
+            return switch (targetType) {
+                case Types.BINARY -> "'\\x' || hex(" + column + ")";
+                case Types.OTHER ->
+                    "CASE WHEN octet_length(" + column + ") = 16 THEN hex(" + column + ") ELSE " + text + " END";
+                default -> text;
+            };
+        }
+        String text = "CAST(" + column + " AS VARCHAR)";
+        return type.matches("DATE|TIMESTAMP.*") ? "regexp_replace(" + text + ", ' \\(BC\\)(.*)', '\\1 BC')" : text;
+    }
+
+    Value value(@Nullable String text) throws IOException {
+        return new Value(isNested && text != null ? NestedJson.valid(text) : text, kind);
+    }
+
+    private RuntimeException unreadable(String content) {
+        return RowSource.badFile("column " + name, "it holds " + content, "Save them as strings.");
+    }
+}

@@ -1,0 +1,24 @@
+package io.minitable.cli.load;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One value of a file.
+ *
+ * @param text null for NULL
+ */
+record Value(@Nullable String text, Kind kind) {
+    /** What the file itself says that a value is. */
+    enum Kind {
+        /** Spelled as the options say. */
+        TEXT,
+        /** Spelled with a decimal point and no groups, whatever the options say. */
+        NUMBER,
+        /** A point in time, with no time of day or date until a zone is named. */
+        INSTANT
+    }
+
+    static Value ofText(@Nullable String text) {
+        return new Value(text, Kind.TEXT);
+    }
+}
