@@ -7,15 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.common.io.Resources;
-import java.io.ByteArrayOutputStream;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.params.provider.CsvSource;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.Sql;
 import io.minitable.node.Commands;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -26,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ImportTest {
@@ -192,7 +192,8 @@ class ImportTest {
             """)
     void anOptionSettlesWhatTheFileLeavesOpen(String name, String text, String options, String column, String values)
             throws IOException, SQLException {
-        UnaryOperator<String> withTabsAndLines = shown -> shown.replace('>', '\t').replace('/', '\n');
+        UnaryOperator<String> withTabsAndLines =
+                shown -> shown.replace('>', '\t').replace('/', '\n');
 
         assertThat(run(Files.writeString(folder.resolve(name), withTabsAndLines.apply(text)), options))
                 .as("%s", output)
@@ -219,7 +220,8 @@ class ImportTest {
 
     @Test
     void aZoneWhoseSignPostgresWouldReverseIsRefused() throws IOException {
-        assertThat(run(Files.writeString(folder.resolve("f.csv"), CSV), "--time-zone +09:00")).isOne();
+        assertThat(run(Files.writeString(folder.resolve("f.csv"), CSV), "--time-zone +09:00"))
+                .isOne();
 
         assertThat(output.toString()).contains("--time-zone +09:00 is ambiguous");
     }

@@ -42,7 +42,8 @@ final class DelimitedRows implements RowSource {
             named--;
         }
         this.namedFields = named;
-        this.lookalikes = new Lookalikes(options, header.format().getDelimiterString(), header.names().subList(0, named), this::place);
+        this.lookalikes = new Lookalikes(
+                options, header.format().getDelimiterString(), header.names().subList(0, named), this::place);
     }
 
     static DelimitedRows open(Path file, FileOptions options, Target target, String usualDelimiter) throws IOException {

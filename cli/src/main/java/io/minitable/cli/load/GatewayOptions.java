@@ -2,6 +2,7 @@ package io.minitable.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.core.SqlState;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.regex.Pattern;
-import io.minitable.core.SqlState;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -46,7 +46,8 @@ final class GatewayOptions {
     Connection connect() throws IOException, SQLException {
         if (POSIX_OFFSET.matcher(timeZone).matches()) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
-                    "--time-zone " + timeZone + " is ambiguous: PostgreSQL counts such an offset westward, and ISO 8601 eastward",
+                    "--time-zone " + timeZone
+                            + " is ambiguous: PostgreSQL counts such an offset westward, and ISO 8601 eastward",
                     "Name a region, such as Asia/Tokyo, or the hours east of Greenwich, such as 9 or -3.5.");
         }
         var source = new PGSimpleDataSource();

@@ -1,5 +1,7 @@
 package io.minitable.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.io.Console;
@@ -73,7 +75,7 @@ public final class ImportCommand implements Callable<Integer> {
         } catch (MinitableException failure) {
             throw withOutcome(failure);
         } catch (UncheckedIOException failure) {
-            throw withOutcome(unreadable(failure.getCause()));
+            throw withOutcome(unreadable(requireNonNull(failure.getCause())));
         } catch (IOException failure) {
             throw withOutcome(unreadable(failure));
         }

@@ -46,14 +46,16 @@ final class ParquetRows implements RowSource {
         try {
             String input = Sql.text(link.toString());
             columns = ParquetColumn.describe(session, input);
-            positions = target.positionsOf(columns.stream().map(ParquetColumn::name).toList(), options, "its schema");
+            positions =
+                    target.positionsOf(columns.stream().map(ParquetColumn::name).toList(), options, "its schema");
             var texts = new StringJoiner(", chr(0), ", "concat(", ")");
             for (int i = 0; i < columns.size(); i++) {
                 int position = positions.get(i);
                 texts.add(
                         position == Target.UNKNOWN
                                 ? "''"
-                                : "'" + PRESENT + "' || " + columns.get(i).textSql(target.types().get(position)));
+                                : "'" + PRESENT + "' || "
+                                        + columns.get(i).textSql(target.types().get(position)));
             }
             String rows = "read_parquet(" + input + ")";
             rowCount = (Long) requireNonNull(
@@ -84,14 +86,16 @@ final class ParquetRows implements RowSource {
         row++;
         List<String> fields = FIELDS.splitToList((String) requireNonNull(values[0]));
         if (fields.size() != positions.size()) {
-            throw RowSource.badFile(place(), "a value has a zero byte, or bytes that are not UTF-8", "Only a column of type bytea can hold those, from a binary column.");
+            throw RowSource.badFile(
+                    place(),
+                    "a value has a zero byte, or bytes that are not UTF-8",
+                    "Only a column of type bytea can hold those, from a binary column.");
         }
         Map<Integer, Value> byPosition = new HashMap<>();
         for (int i = 0; i < fields.size(); i++) {
             String field = fields.get(i);
             byPosition.put(
-                    positions.get(i),
-                    columns.get(i).value(field.isEmpty() ? null : field.substring(PRESENT.length())));
+                    positions.get(i), columns.get(i).value(field.isEmpty() ? null : field.substring(PRESENT.length())));
         }
         return byPosition;
     }

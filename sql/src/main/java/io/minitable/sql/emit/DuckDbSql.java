@@ -3,9 +3,9 @@ package io.minitable.sql.emit;
 import io.minitable.sql.function.Literals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Variables;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.function.Function;
 
@@ -18,9 +18,7 @@ public final class DuckDbSql {
         Variables variables = Variables.forEmitter();
         Relation guarded = Trees.rewrite(
                 relation, operator -> GuardSubqueries.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
-        return new ScalarPrinter(DuckDbSql::name)
-                .relations()
-                .print(Trees.rewrite(guarded, SplitGrandTotals::rewrite));
+        return new ScalarPrinter(DuckDbSql::name).relations().print(Trees.rewrite(guarded, SplitGrandTotals::rewrite));
     }
 
     /** An expression or aggregate, with {@code names} giving the SQL of each variable that it uses. */

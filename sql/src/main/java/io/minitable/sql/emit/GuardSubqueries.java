@@ -202,7 +202,8 @@ final class GuardSubqueries {
                 aggregation.keys().isEmpty() && aggregation.groupingSets().isEmpty();
             case Limit limit -> limit.count() <= 1;
             case Values values -> values.rows().size() <= 1;
-            case Project _, Filter _, Sort _ -> hasAtMostOneRow(relation.inputs().getFirst());
+            case Project _, Filter _, Sort _ ->
+                hasAtMostOneRow(relation.inputs().getFirst());
             default -> false;
         };
     }

@@ -80,9 +80,8 @@ final class HoldFrameEdges {
                         window.order(),
                         null));
         furthestEdges.add(furthest);
-        Scalar distance = looksBack
-                ? Scalars.call("-", time, furthest.variable())
-                : Scalars.call("-", furthest.variable(), time);
+        Scalar distance =
+                looksBack ? Scalars.call("-", time, furthest.variable()) : Scalars.call("-", furthest.variable(), time);
         return new Frame.Edge<>(edge.position(), Scalars.call("coalesce", distance, offset));
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.sql.emit;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -14,7 +15,6 @@ import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import io.minitable.sql.syntax.FromItem.JoinKind;
 
 /**
  * Gives the empty grouping set of a correlated aggregation a query of its own. For an outer row that matches nothing,
