@@ -14,6 +14,7 @@ specification that it was built to. None of them is in this repository.
 - [Where an answer's age comes from](tick-interval.md)
 - [Comparing source and sample without stopping writes](audit.md)
 - [Watermarks across tables](watermarks-across-tables.md)
+- [Noticing that the source has gone back in time](lineages.md)
 
 **Replication and placement**
 

@@ -2,6 +2,12 @@
 groups:
   - name: minitable
     rules:
+      - alert: MinitableWritesLost
+        expr: minitable_recent_losses > 0 or increase(minitable_sample_lost_histories_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The source has gone back in time, and acknowledged writes were lost.
+          description: minitable.lost_writes names the keys and the times, and the sample servers that kept copies.
       - alert: MinitableSampleDrifted
         expr: increase(minitable_sample_audit_mismatches_total[1h]) > 0
         labels: { severity: critical }

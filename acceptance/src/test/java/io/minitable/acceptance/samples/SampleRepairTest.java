@@ -133,7 +133,9 @@ class SampleRepairTest {
 
     private static List<Path> shardFiles() throws IOException {
         try (Stream<Path> files = Files.walk(sample.dataDir())) {
-            return files.filter(file -> file.endsWith("rows.db")).toList();
+            return files.filter(file -> file.endsWith("rows.db")
+                            && file.getParent().getParent().endsWith("shards"))
+                    .toList();
         }
     }
 

@@ -5,11 +5,13 @@ import static io.minitable.gateway.statement.Rows.row;
 import com.google.protobuf.ByteString;
 import io.minitable.control.SampleProgress;
 import io.minitable.core.Key;
+import io.minitable.core.Micros;
 import io.minitable.core.Rate;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TableSampleStatus;
@@ -51,6 +53,15 @@ final class ClusterTables {
                     "name text, roles _text, address text, state text, replicas int4, leaders int4, leads_controllers bool",
                     view -> Rows.map(
                             view.await(view.services().controllers().commands().listNodes()), ClusterTables::node)),
+            table(
+                    "lost_writes",
+                    """
+                    table_name text, start_key text, end_key text, lost_after timestamptz, lost_until timestamptz,
+                    noticed_at timestamptz, detail text""",
+                    view -> Rows.map(
+                            view.await(view.services().controllers().lostWrites())
+                                    .getLossesList(),
+                            ClusterTables::loss)),
             table(
                     "users",
                     "name text, kind text, has_password bool",
@@ -168,6 +179,17 @@ final class ClusterTables {
                 listing.getReplicas(),
                 listing.getLeaders(),
                 listing.getLeadsControllers());
+    }
+
+    private static @Nullable Object[] loss(LostWrites loss) {
+        return row(
+                loss.getTableName(),
+                bound(loss.getKeys().getStart()),
+                bound(loss.getKeys().getEnd()),
+                Micros.toInstant(loss.getFrom()),
+                Micros.toInstant(loss.getTo()),
+                Micros.toInstant(loss.getNoticedAt()),
+                String.join("; ", loss.getNotesList()));
     }
 
     /** Null for the open ends of the key space. */

@@ -5,6 +5,7 @@ import io.minitable.control.SampleClient;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
@@ -83,6 +84,10 @@ public final class Controllers {
             }
             cancellation.await(loop.after(BACKFILL_POLL).thenApply(_ -> true));
         }
+    }
+
+    public CompletableFuture<LostWritesList> lostWrites() {
+        return channel.call(KeeperMethods.LIST_LOST_WRITES, Empty.getDefaultInstance(), TIMEOUT);
     }
 
     public CompletableFuture<SampleStatusReply> sampleStatus() {

@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.control.ControlClient;
 import io.minitable.control.SampleClient;
 import io.minitable.core.Settings;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
+import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -78,6 +83,14 @@ public final class SimulatedCluster {
     /** The tablets as the controllers list them, or none if they do not answer. It takes virtual time. */
     public List<TabletListing> tablets() {
         return world.await(control().listTablets().exceptionally(_ -> List.of()));
+    }
+
+    /** The losses that the controllers list, or none if they do not answer. It takes virtual time. */
+    public List<LostWrites> lostWrites() {
+        return world.await(new ControllerChannel(operator.process(), operator.agent())
+                .call(KeeperMethods.LIST_LOST_WRITES, Empty.getDefaultInstance(), Duration.ofSeconds(10))
+                .thenApply(LostWritesList::getLossesList)
+                .exceptionally(_ -> List.of()));
     }
 
     /** Ends every fault, except that dates stay wrong. */

@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TabletListing;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -84,6 +85,12 @@ public final class Simulation {
             if (counts.getOrDefault(alarm, 0.0) > 0) {
                 throw new AssertionError("the samples repaired themselves, though nothing had harmed them: " + alarm);
             }
+        }
+        if (!cluster.lostWrites().isEmpty()
+                || cluster.nodes().stream()
+                        .flatMap(node -> node.disks().samples().aside().stream())
+                        .anyMatch(aside -> aside.defect() == Defect.LOST_HISTORY)) {
+            throw new AssertionError("a loss was reported, though nothing was lost: " + cluster.lostWrites());
         }
         return new Summary(
                 world.eventsScheduled(),

@@ -33,6 +33,7 @@ public final class Workload {
     public static final int KEYS = 64;
 
     private static final long FRESH_MICROS = 1_000_000;
+    private static final Duration LONGEST_SAMPLE_READ = Duration.ofSeconds(4);
 
     private final SimulatedCluster cluster;
     private final World world;
@@ -101,6 +102,24 @@ public final class Workload {
             history.doubtRefusals();
         }
         history.check();
+    }
+
+    /**
+     * For a cluster that has lost writes and is well again. Begins a new history from the rows that the source now has,
+     * and reads every sample before anything is written that could hide a difference.
+     */
+    public void startOver() {
+        stop();
+        awaitIdle();
+        world.runFor(LONGEST_SAMPLE_READ);
+        history.clear();
+        Catalog catalog = catalog();
+        for (Catalog.Table table : catalog.tables()) {
+            keys().forEach(key -> clients.getFirst().writers().get(table, key));
+            awaitIdle();
+        }
+        history.inheritRowsRead();
+        catalog.tables().forEach(table -> awaitFresh(table.name()));
     }
 
     /** Waits until all the table's samples are ready, show every acknowledged write, and answer on every replica. */

@@ -245,10 +245,11 @@ class ForwardingFaultsTest {
         scene.runSeconds(10);
         paused.revive();
         scene.runSeconds(2);
-        assertThat(scene.isReadable("100%", scene.watermark())).isTrue();
         assertThat(scene.status().getWatermark().getLaggingList())
                 .extracting(replica -> replica.getNodeId())
                 .containsExactly(paused.process().self().getId());
+        // A read may linger for over a second, so it comes second.
+        assertThat(scene.isReadable("100%", scene.watermark())).isTrue();
 
         scene.runSeconds(3);
         assertThat(scene.status().getWatermark().getLaggingList()).isEmpty();

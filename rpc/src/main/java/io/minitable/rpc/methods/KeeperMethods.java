@@ -3,12 +3,15 @@ package io.minitable.rpc.methods;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
+import io.minitable.protocol.HistoryReport;
+import io.minitable.protocol.HistoryReportReply;
+import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.WatermarkReply;
 import io.minitable.protocol.WatermarkRequest;
 import io.minitable.rpc.Method;
 
-/** What the watermark keeper serves, on the controllers' leader. */
+/** What the keepers of watermarks and histories serve, on the controllers' leader. */
 public final class KeeperMethods {
     public static final Method<FrontierReport, FrontierReportReply> REPORT_FRONTIERS =
             Method.live("keeper.report_frontiers", FrontierReport.parser(), FrontierReportReply.parser());
@@ -20,6 +23,14 @@ public final class KeeperMethods {
     /** The state of every table's samples, for {@code minitable.samples} and the console. */
     public static final Method<Empty, SampleStatusReply> SAMPLE_STATUS =
             Method.live("keeper.sample_status", Empty.parser(), SampleStatusReply.parser());
+
+    /** Completes once the controllers have committed what they make of the report. */
+    public static final Method<HistoryReport, HistoryReportReply> REPORT_HISTORY =
+            Method.live("keeper.report_history", HistoryReport.parser(), HistoryReportReply.parser());
+
+    /** For {@code minitable.lost_writes}. */
+    public static final Method<Empty, LostWritesList> LIST_LOST_WRITES =
+            Method.live("keeper.list_lost_writes", Empty.parser(), LostWritesList.parser());
 
     private KeeperMethods() {}
 }

@@ -1,20 +1,31 @@
 package io.minitable.sample.memory;
 
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.ShardHistoryRecord.Defect;
+import io.minitable.sample.replica.ShardFiles;
 import io.minitable.sample.replica.ShardStorage;
 import io.minitable.sample.replica.ShardStore;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A sample server's disk. It outlives a crash, and keeps only the bases and their floors. For one thread. */
-public final class MemoryShardStorage implements ShardStorage {
+public final class MemoryShardStorage implements ShardStorage, ShardFiles {
     private final SortedMap<Long, SortedMap<Long, MemoryBase>> shards = new TreeMap<>();
     private final Set<Long> damaged = new HashSet<>();
+    private final SortedMap<Long, ByteString> histories = new TreeMap<>();
+    private final List<Aside> aside = new ArrayList<>();
+
+    /** A store that was set aside, open for reading. */
+    public record Aside(long shardId, Defect defect, ShardStore store) {}
 
     /** The disk as it is now, to be put back later. */
     public MemoryShardStorage copy() {
@@ -25,10 +36,12 @@ public final class MemoryShardStorage implements ShardStorage {
             copy.shards.put(shardId, copied);
         });
         copy.damaged.addAll(damaged);
+        copy.histories.putAll(histories);
+        copy.aside.addAll(aside);
         return copy;
     }
 
-    /** Makes the shard's checksums fail, until it is deleted. */
+    /** Makes the shard's checksums fail, until it is set aside or deleted. */
     public void damage(long shardId) {
         damaged.add(shardId);
     }
@@ -38,9 +51,37 @@ public final class MemoryShardStorage implements ShardStorage {
         shards.values().forEach(bands -> bands.values().forEach(base -> base.lose(key)));
     }
 
+    public List<Aside> aside() {
+        return List.copyOf(aside);
+    }
+
+    @Override
+    public ShardFiles files() {
+        return this;
+    }
+
     @Override
     public List<Long> shards() {
-        return List.copyOf(shards.keySet());
+        return List.copyOf(Sets.union(shards.keySet(), histories.keySet()));
+    }
+
+    @Override
+    public Optional<ByteString> history(long shardId) {
+        return Optional.ofNullable(histories.get(shardId));
+    }
+
+    @Override
+    public void saveHistory(long shardId, ByteString record) {
+        histories.put(shardId, record);
+    }
+
+    @Override
+    public void setAside(long shardId, Defect defect, String note) {
+        SortedMap<Long, MemoryBase> bands = shards.remove(shardId);
+        if (bands != null) {
+            aside.add(new Aside(shardId, defect, new MemoryShardStore(bands, () -> false)));
+        }
+        damaged.remove(shardId);
     }
 
     @Override
@@ -55,6 +96,7 @@ public final class MemoryShardStorage implements ShardStorage {
     @Override
     public void delete(long shardId) {
         shards.remove(shardId);
+        histories.remove(shardId);
         damaged.remove(shardId);
     }
 

@@ -113,6 +113,10 @@ final class Coverage {
         return !lower.isEmpty();
     }
 
+    OptionalLong highestFrontier() {
+        return frontiers.parts().stream().mapToLong(Part::value).max();
+    }
+
     /** The highest floor and the lowest frontier among the ranges that have them. */
     Window window() {
         if (window == null) {

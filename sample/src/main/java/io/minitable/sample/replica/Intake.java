@@ -72,7 +72,10 @@ final class Intake {
     private List<Gap.Builder> apply(Segment segment, BandChanges band) {
         ShardReplica replica = replicas.find(segment.getShardId());
         OpenReplica open = replica == null ? null : replica.open();
-        if (replica != null && open != null && open.canTake(band)) {
+        if (replica != null
+                && open != null
+                && open.canTake(band)
+                && replica.admits(segment.getKeys(), segment.getLineage())) {
             try {
                 return open.apply(segment, band).stream().map(Intake::describe).toList();
             } catch (RuntimeException failure) {

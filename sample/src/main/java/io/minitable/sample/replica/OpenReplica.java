@@ -34,12 +34,18 @@ import java.util.concurrent.CompletableFuture;
  * return a future write to disk, and the caller runs them one at a time.
  */
 final class OpenReplica {
+    private final long tableId;
     private final KeyRange keys;
     private final ShardStore store;
+    private final ShardHistory history;
     private final Worker worker;
     private final SampleMeters meters;
     private final SortedMap<Long, Band> bands = new TreeMap<>();
     private final List<Pin> pins = new ArrayList<>();
+
+    /** The keys that have had a floor in any band, or been about to. */
+    private final KeyRangeMap<Boolean> filled = new KeyRangeMap<>();
+
     private TableSchema schema;
     private boolean abandoned;
 
@@ -49,12 +55,37 @@ final class OpenReplica {
         }
     }
 
-    OpenReplica(KeyRange keys, TableSchema schema, ShardStore store, Worker worker, SampleMeters meters) {
-        this.keys = keys;
-        this.schema = schema;
-        this.store = store;
+    /** A store that has just been opened, and the floors of its bands. */
+    record Opened(ShardStore store, Collection<KeyRangeMap<Long>> floors) {}
+
+    OpenReplica(
+            ShardReplica.Assignment assignment,
+            Opened opened,
+            ShardHistory history,
+            Worker worker,
+            SampleMeters meters) {
+        this.tableId = assignment.table().id();
+        this.keys = assignment.keys();
+        this.schema = assignment.table().schema();
+        this.store = opened.store;
+        this.history = history;
         this.worker = worker;
         this.meters = meters;
+        opened.floors.forEach(band -> band.parts().forEach(floor -> filled.put(floor.range(), true)));
+        history.opened(opened.floors, assignment.table().descriptor());
+    }
+
+    long tableId() {
+        return tableId;
+    }
+
+    ShardHistory history() {
+        return history;
+    }
+
+    /** Whether the store may have rows of any of these keys. */
+    boolean mayHold(KeyRange range) {
+        return !filled.overlapping(range).isEmpty();
     }
 
     KeyRange keys() {
@@ -82,6 +113,9 @@ final class OpenReplica {
 
     /** Gives the store the table's columns and bands, and drops any other bands. */
     CompletableFuture<Void> follow(Catalog.Table table) {
+        if (abandoned) {
+            return Futures.done();
+        }
         List<BandDescriptor> wanted = table.descriptor().getBandsList();
         List<Long> wantedIds = wanted.stream().map(BandDescriptor::getId).toList();
         List.copyOf(bands.keySet()).stream()
@@ -122,6 +156,21 @@ final class OpenReplica {
     void abandon() {
         abandoned = true;
         List.copyOf(bands.keySet()).forEach(this::forget);
+    }
+
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    /**
+     * Abandons the replica, and gives a task for a worker that puts its recent changes into its files. Their floors are
+     * false after that, so the store must have been durably condemned.
+     */
+    Worker.Task abandonWithChanges() {
+        SortedMap<Long, Long> cuts = new TreeMap<>();
+        bands.forEach((id, band) -> band.coverage.highestFrontier().ifPresent(cut -> cuts.put(id, cut)));
+        abandon();
+        return () -> cuts.forEach(store::fold);
     }
 
     /** Whether the changes can be judged now. A row with more cells than there are columns would lose them. */
@@ -170,12 +219,13 @@ final class OpenReplica {
             for (KeyRange range : coverage.wantedFromSnapshot(Messages.range(chunk.getKeys()), chunk.getAt())) {
                 pins.forEach(pin -> pin.spoilIfReading(bandId, range));
                 coverage.withdraw(range);
+                filled.put(range, true);
                 wanted.add(new Wanted(chunk, range));
             }
         }
         return wanted.isEmpty()
                 ? Futures.done()
-                : worker.run(() -> replace(bandId, wanted))
+                : raiseFloors(() -> replace(bandId, wanted))
                         .thenRun(() -> wanted.forEach(part -> coverage.install(part.keys, part.chunk.getAt())));
     }
 
@@ -208,8 +258,16 @@ final class OpenReplica {
         long oldestPin = pins.stream().mapToLong(Pin::watermark).min().orElse(Long.MAX_VALUE);
         long cut = Math.min(Math.min(watermark, band.coverage.window().frontier()) - retentionMicros, oldestPin);
         return band.coverage.raiseFloors(cut)
-                ? worker.run(() -> meters.folds().record(() -> store.fold(bandId, cut)))
+                ? raiseFloors(() -> meters.folds().record(() -> store.fold(bandId, cut)))
                 : Futures.done();
+    }
+
+    private CompletableFuture<Void> raiseFloors(Runnable write) {
+        Worker.Task saveHistory = history.saver();
+        return worker.run(() -> {
+            saveHistory.run();
+            write.run();
+        });
     }
 
     /** The bands that share a hash with these, lowest first, if together they hold them all. */

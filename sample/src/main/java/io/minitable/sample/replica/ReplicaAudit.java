@@ -146,6 +146,9 @@ final class ReplicaAudit {
 
     private CompletableFuture<Compared> compare(Band band, SnapshotChunk chunk) {
         KeyRange keys = Messages.range(chunk.getKeys());
+        if (!open.bands().contains(band) || !replica.admits(chunk.getKeys(), chunk.getLineage())) {
+            throw notReady(replica);
+        }
         Admission.Demand demand = new Admission.Demand(replica::equals, keys, band.hashes(), chunk.getAt(), 0);
         return tools.admission.pin(demand, STEP_TIMEOUT).thenCompose(pin -> {
             RowComparison comparison = new RowComparison(open.schema(), chunk.getRowsList());

@@ -30,22 +30,24 @@ final class Replicas {
     private final ShardStorage storage;
     private final Worker worker;
     private final SampleMeters meters;
+    private final HistoryCheck check;
     private final SortedMap<Long, ShardReplica> replicas = new TreeMap<>();
     private final Map<Long, Long> leftAtNanos = new HashMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable Catalog catalog;
     private boolean stopped;
 
-    Replicas(Environment environment, ShardStorage storage, SampleMeters meters) {
+    Replicas(Environment environment, ShardStorage storage, SampleMeters meters, HistoryCheck check) {
         this.environment = environment;
         this.storage = storage;
         this.meters = meters;
+        this.check = check;
         this.worker = environment.newBackgroundWorker("sample-disk", DISK_THREADS);
     }
 
     void start() {
         environment.loop().every(RETRY, this::reconcile);
-        worker.call(storage::shards).thenAccept(onDisk -> onDisk.forEach(this::replica));
+        worker.call(storage.files()::shards).thenAccept(onDisk -> onDisk.forEach(this::replica));
     }
 
     void follow(Catalog newer) {
@@ -137,6 +139,7 @@ final class Replicas {
     }
 
     private ShardReplica replica(long shardId) {
-        return replicas.computeIfAbsent(shardId, id -> new ShardReplica(id, storage, worker, meters, this::changed));
+        return replicas.computeIfAbsent(
+                shardId, id -> new ShardReplica(id, storage, worker, meters, check, this::changed));
     }
 }

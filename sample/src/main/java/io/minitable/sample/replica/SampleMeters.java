@@ -12,6 +12,7 @@ record SampleMeters(
         Counter declinedSegments,
         Counter snapshotRows,
         Counter storeFailures,
+        Counter lostHistories,
         Counter auditedRows,
         Counter auditMismatches,
         Timer folds) {
@@ -24,6 +25,7 @@ record SampleMeters(
                 counter(meters, "declined.segments", "Segments that came before the catalog, or during overload"),
                 counter(meters, "snapshot.rows", "Rows installed from snapshots"),
                 counter(meters, "store.failures", "Times that a replica's store failed and was opened anew"),
+                counter(meters, "lost.histories", "Key ranges whose source was found to have gone back in time"),
                 counter(meters, "audit.rows", "Source rows that audits have compared"),
                 counter(meters, "audit.mismatches", "Keys in which an audit found a replica to differ"),
                 Timer.builder("minitable.sample.folds")

@@ -26,10 +26,11 @@ public final class SampleServer implements Role {
     /** Reads its settings now, and starts on the environment's loop. */
     public static SampleServer start(Environment environment, Cluster cluster, ShardStorage storage) {
         SampleMeters meters = SampleMeters.in(environment.meters());
-        Replicas replicas = new Replicas(environment, storage, meters);
+        ControllerChannel controllers = new ControllerChannel(environment, cluster);
+        HistoryCheck check = new HistoryCheck(environment, controllers, meters);
+        Replicas replicas = new Replicas(environment, storage, meters, check);
         SampleServer server = new SampleServer(environment, replicas);
         Intake intake = new Intake(environment, replicas, meters);
-        ControllerChannel controllers = new ControllerChannel(environment, cluster);
         FrontierReporter reporter = new FrontierReporter(environment, cluster.clock(), controllers, replicas, intake);
         Worker auditor = environment.newBackgroundWorker("sample-audit", 1);
         Audits audits =
@@ -37,6 +38,7 @@ public final class SampleServer implements Role {
         FoldScheduler folds = new FoldScheduler(environment, replicas, reporter);
         environment.loop().execute(() -> {
             replicas.start();
+            check.start(replicas);
             server.admission.start();
             reporter.start();
             folds.start();

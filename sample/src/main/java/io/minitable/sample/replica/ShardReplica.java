@@ -3,6 +3,9 @@ package io.minitable.sample.replica;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.Lineage;
+import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
@@ -16,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One shard's place on this server: it opens and deletes the store, and runs the disk work in order. A store that fails
- * is closed, and deleted unless it only ran out of space or memory. The source then fills it again.
+ * is closed. One with a defect is also set aside, and the source then fills a new one.
  */
 final class ShardReplica {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
@@ -25,10 +28,12 @@ final class ShardReplica {
     private final ShardStorage storage;
     private final Worker worker;
     private final SampleMeters meters;
+    private final HistoryCheck check;
     private final Runnable onChange;
     private final SnapshotQueue snapshots = new SnapshotQueue(this);
     private CompletableFuture<Void> lastTask = Futures.done();
     private @Nullable Assignment assignment;
+    private @Nullable ShardHistory history;
     private @Nullable OpenReplica open;
     private boolean reconciling;
     private boolean deleted;
@@ -38,11 +43,18 @@ final class ShardReplica {
     /** What the catalog wants this replica to hold. */
     record Assignment(Catalog.Table table, KeyRange keys) {}
 
-    ShardReplica(long shardId, ShardStorage storage, Worker worker, SampleMeters meters, Runnable onChange) {
+    ShardReplica(
+            long shardId,
+            ShardStorage storage,
+            Worker worker,
+            SampleMeters meters,
+            HistoryCheck check,
+            Runnable onChange) {
         this.shardId = shardId;
         this.storage = storage;
         this.worker = worker;
         this.meters = meters;
+        this.check = check;
         this.onChange = onChange;
     }
 
@@ -59,6 +71,32 @@ final class ShardReplica {
     @Nullable
     OpenReplica open() {
         return open;
+    }
+
+    /** Null until its record has been read. */
+    @Nullable
+    ShardHistory history() {
+        return history;
+    }
+
+    /** Whether the store may take rows of this lineage. Asking may condemn it. */
+    boolean admits(KeySpan keys, Lineage lineage) {
+        return open != null && !open.isAbandoned() && check.admits(this, open, keys, lineage);
+    }
+
+    /** Stops answering at once, and then sets the store aside with all that it has applied. */
+    void condemn(Defect defect) {
+        OpenReplica condemned = open;
+        Worker.Task keepChanges = condemned == null ? () -> {} : condemned.abandonWithChanges();
+        if (history == null) {
+            enqueue(() -> loadHistory().thenAccept(loaded -> loaded.condemn(defect)));
+        } else {
+            history.condemn(defect);
+        }
+        withStore(now -> now.equals(condemned)
+                ? worker.run(now.history().saver()).thenCompose(_ -> worker.run(keepChanges))
+                : Futures.done());
+        enqueue(() -> close().thenCompose(_ -> setAsideIfCondemned())).thenRun(() -> assign(assignment));
     }
 
     void audited(int rows, int mismatches) {
@@ -78,12 +116,18 @@ final class ShardReplica {
 
     /** Whether it is unwanted, and nothing of it is left. */
     boolean isGone() {
-        return assignment == null && deleted && !reconciling;
+        return assignment == null
+                && deleted
+                && !reconciling
+                && (history == null || history.unreported().isEmpty());
     }
 
     /** Sets what it should hold, or null for nothing, and moves towards that. Repeat this until it is so. */
     void assign(@Nullable Assignment wanted) {
         assignment = wanted;
+        if (wanted != null && history != null) {
+            history.noteReadiness(wanted.table.descriptor());
+        }
         if (!reconciling && !isSettled()) {
             reconciling = true;
             enqueue(this::reconcile).whenComplete((_, failure) -> {
@@ -105,18 +149,69 @@ final class ShardReplica {
     private CompletableFuture<Void> reconcile() {
         Assignment wanted = assignment;
         if (wanted == null) {
-            return close(true).thenRun(() -> deleted = true);
+            return close().thenCompose(_ -> setAsideIfCondemned())
+                    .thenCompose(_ -> worker.run(() -> storage.files().delete(shardId)))
+                    .thenRun(() -> deleted = true);
         }
         deleted = false;
         if (open != null) {
             return open.store().damaged()
                     ? CompletableFuture.failedFuture(
                             SqlState.DATA_CORRUPTED.error("a read or write of the store has failed"))
-                    : open.follow(wanted.table);
+                    : follow(open, wanted.table);
         }
-        return worker.call(() -> storage.open(shardId, wanted.table.schema())).thenCompose(store -> {
-            open = new OpenReplica(wanted.keys, wanted.table.schema(), store, worker, meters);
-            return open.follow(wanted.table);
+        return setAsideIfCondemned()
+                .thenCompose(_ -> loadHistory())
+                .thenCompose(loaded -> worker.call(() -> openStore(wanted.table))
+                        .thenCompose(opened -> {
+                            open = new OpenReplica(wanted, opened, loaded, worker, meters);
+                            return follow(open, wanted.table);
+                        }));
+    }
+
+    private OpenReplica.Opened openStore(Catalog.Table table) {
+        ShardStore store = storage.open(shardId, table.schema());
+        try {
+            return new OpenReplica.Opened(store, store.floors().values());
+        } catch (RuntimeException failure) {
+            store.close();
+            throw failure;
+        }
+    }
+
+    /** A table gets new bands when a tablet is replaced. The old ones may have writes that its successor lacks. */
+    private CompletableFuture<Void> follow(OpenReplica replica, Catalog.Table table) {
+        if (replica.history().followReplacement(table.descriptor()) && replica.mayHold(KeyRange.ALL)) {
+            condemn(Defect.LOST_HISTORY);
+        }
+        return replica.follow(table);
+    }
+
+    private CompletableFuture<ShardHistory> loadHistory() {
+        return history != null
+                ? CompletableFuture.completedFuture(history)
+                : worker.call(() -> ShardHistory.load(shardId, storage.files())).thenApply(loaded -> history = loaded);
+    }
+
+    /** The store is closed. */
+    private CompletableFuture<Void> setAsideIfCondemned() {
+        return loadHistory().thenCompose(loaded -> {
+            Defect defect = loaded.defect();
+            if (defect == Defect.NONE) {
+                return Futures.done();
+            }
+            String note = "sample shard " + shardId + (assignment == null ? "" : " of table " + assignment.table.name())
+                    + switch (defect) {
+                        case LOST_HISTORY -> " may have the last copy of writes that the source has lost";
+                        case DAMAGED -> " was damaged; the source has its rows";
+                        default -> " was too far behind to be checked against the source";
+                    };
+            LOG.warn("Setting files aside: {}", note);
+            return worker.run(() -> storage.files().setAside(shardId, defect, note))
+                    .thenCompose(_ -> {
+                        loaded.storeReplaced();
+                        return worker.run(loaded.saver());
+                    });
         });
     }
 
@@ -137,9 +232,11 @@ final class ShardReplica {
         return enqueue(() -> open == null ? Futures.done() : task.apply(open));
     }
 
-    /** Closes the store after the queued work, and keeps its files. */
+    /** Closes the store after the queued work, and keeps its files and all that it has witnessed. */
     CompletableFuture<Void> shutDown() {
-        return enqueue(() -> close(false));
+        return withStore(replica -> worker.run(replica.history().saver()))
+                .exceptionallyCompose(_ -> Futures.done())
+                .thenCompose(_ -> enqueue(this::close));
     }
 
     private CompletableFuture<Void> enqueue(Supplier<CompletableFuture<Void>> task) {
@@ -169,25 +266,21 @@ final class ShardReplica {
             LOG.warn("Sample shard {} failed, and will be rebuilt", shardId, error);
         }
         meters.storeFailures().increment();
-        return close(!filesAreSound);
+        if (filesAreSound) {
+            return close();
+        }
+        history = history == null ? ShardHistory.blank(shardId, storage.files()) : history;
+        history.condemn(Defect.DAMAGED);
+        return close().thenCompose(_ -> setAsideIfCondemned());
     }
 
-    private CompletableFuture<Void> close(boolean delete) {
+    private CompletableFuture<Void> close() {
         OpenReplica closing = open;
         open = null;
-        if (closing != null) {
-            closing.abandon();
+        if (closing == null) {
+            return Futures.done();
         }
-        return worker.run(() -> {
-            try {
-                if (closing != null) {
-                    closing.store().close();
-                }
-            } finally {
-                if (delete) {
-                    storage.delete(shardId);
-                }
-            }
-        });
+        closing.abandon();
+        return worker.run(closing.store()::close);
     }
 }

@@ -64,10 +64,12 @@ final class SnapshotQueue {
         return batch;
     }
 
-    private static CompletableFuture<Void> store(OpenReplica open, List<Waiting> batch) {
-        List<Waiting> fitting =
-                batch.stream().filter(each -> open.canTake(each.chunk)).toList();
-        if (fitting.isEmpty()) {
+    private CompletableFuture<Void> store(OpenReplica open, List<Waiting> batch) {
+        List<Waiting> fitting = batch.stream()
+                .filter(each ->
+                        open.canTake(each.chunk) && replica.admits(each.chunk.getKeys(), each.chunk.getLineage()))
+                .toList();
+        if (fitting.isEmpty() || open.isAbandoned()) {
             return Futures.done();
         }
         return open.install(

@@ -3,7 +3,8 @@
  *
  * <p>For each band, a replica maps key ranges to a <i>floor</i> and a <i>frontier</i>. Its store holds exactly the
  * source's rows of a range at every timestamp from the floor to the frontier. Floors are durable; after a crash each
- * frontier is back at its floor. Tablets, leaders and terms appear nowhere.
+ * frontier is back at its floor. Every message has a lineage, and only one that agrees with all the earlier ones
+ * is applied. A store whose history the source has lost is set aside, never read again.
  *
  * <p>A range that is being replaced has neither, so it takes no segment and admits no read. A fold raises the floors
  * before it starts, and never above a frontier or a pinned read.

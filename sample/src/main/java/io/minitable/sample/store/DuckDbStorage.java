@@ -10,19 +10,15 @@ import io.minitable.engine.Sql;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
+import io.minitable.sample.files.ShardFolders;
 import io.minitable.sample.replica.ShardStorage;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /** A sample server's engine, with a folder for each shard and a background task that drains their queues. */
 public final class DuckDbStorage implements ShardStorage {
@@ -31,7 +27,7 @@ public final class DuckDbStorage implements ShardStorage {
     private final Environment environment;
     private final Worker background;
     private final Workshop workshop;
-    private final Path shardsFolder;
+    private final ShardFolders folders;
     private final long memoryBytes;
     private final int threads;
     private final Set<DuckDbShard> open = ConcurrentHashMap.newKeySet();
@@ -52,7 +48,7 @@ public final class DuckDbStorage implements ShardStorage {
                 memoryBytes,
                 settings.orZero().bytes("sample.change_memory", memoryBytes / 4),
                 environment.meters());
-        this.shardsFolder = Folders.create(engine().directory().resolve("shards"));
+        this.folders = new ShardFolders(engine().directory());
         this.background = environment.newWorker("sample-drain", threads);
         Generations.gauge(
                 "queue", () -> open.stream().mapToLong(DuckDbShard::queuedBytes).sum(), environment.meters());
@@ -105,16 +101,8 @@ public final class DuckDbStorage implements ShardStorage {
     }
 
     @Override
-    public List<Long> shards() {
-        try (Stream<Path> folders = Files.list(shardsFolder)) {
-            return folders.map(folder -> folder.getFileName().toString())
-                    .filter(name -> name.matches("-?\\d+"))
-                    .map(Long::valueOf)
-                    .sorted()
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public ShardFolders files() {
+        return folders;
     }
 
     @Override
@@ -122,7 +110,7 @@ public final class DuckDbStorage implements ShardStorage {
         requireWorkingEngine();
         // A new name each time, so that SQL written for an earlier store of this shard cannot read this one.
         var file = new ShardFile("shard_" + attachments.incrementAndGet());
-        Path path = Folders.create(folder(shardId)).resolve("rows.db");
+        Path path = Folders.create(folders.store(shardId)).resolve("rows.db");
         workshop.run(session -> session.execute("ATTACH " + Sql.text(path.toString()) + " AS " + file.database()));
         try {
             var shard = new DuckDbShard(workshop, file, schema);
@@ -141,15 +129,6 @@ public final class DuckDbStorage implements ShardStorage {
         } catch (MinitableException failure) {
             throw environment.halt("the sample engine failed", failure);
         }
-    }
-
-    @Override
-    public void delete(long shardId) {
-        Folders.delete(folder(shardId));
-    }
-
-    private Path folder(long shardId) {
-        return shardsFolder.resolve(Long.toString(shardId));
     }
 
     @Override

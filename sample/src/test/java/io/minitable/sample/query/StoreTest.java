@@ -208,7 +208,7 @@ class StoreTest {
         assertThatThrownBy(() -> replica.storage.open(TestReplica.SHARD_ID, source.schema()))
                 .hasMessageContaining("checksum");
 
-        replica.storage.delete(TestReplica.SHARD_ID);
+        replica.storage.files().delete(TestReplica.SHARD_ID);
         assertThat(replica.storage.open(TestReplica.SHARD_ID, source.schema()).floors())
                 .isEmpty();
     }

@@ -17,6 +17,7 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.BandChanges;
 import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.Branch;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.FrontierReport;
@@ -26,13 +27,16 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.Segment;
 import io.minitable.protocol.ShardDescriptor;
+import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.sample.memory.MemoryShardStorage;
+import io.minitable.sample.memory.MemoryShardStorage.Aside;
 import io.minitable.simulation.FixedCluster;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
@@ -62,6 +66,7 @@ class SampleServerTest {
     private final VirtualProcess others = world.start("others", Settings.defaults());
     private final MemoryShardStorage disk = new MemoryShardStorage();
     private final List<FrontierReport> reports = new ArrayList<>();
+    private List<Branch> branches = List.of();
     private long watermark;
     private long catalogVersion;
     private VirtualProcess process;
@@ -198,7 +203,7 @@ class SampleServerTest {
     }
 
     @Test
-    void aDamagedStoreIsDeletedAndAsksForASnapshot() {
+    void aDamagedStoreIsSetAsideAndAsksForASnapshot() {
         disk.damage(SHARD);
         world.runFor(SOME_FOLDS);
 
@@ -206,6 +211,58 @@ class SampleServerTest {
         assertThat(server.isHealthy()).isFalse();
         snapshot(101, row(90, "first"));
         assertThat(read(101)).hasSize(1);
+        assertThat(disk.aside()).extracting(Aside::defect).containsExactly(Defect.DAMAGED);
+    }
+
+    @Test
+    void aSnapshotOfAnotherHistoryStopsTheReadsAtOnce() {
+        deliver(100, 110, change(row(90, "first"), 105, "lost"));
+        PinnedRead running = world.await(pin(110));
+        branches = Lineages.branch(branches, 1, seconds(102));
+
+        assertFails(SqlState.UNAVAILABLE, () -> snapshot(120, row(90, "first")));
+
+        assertThatThrownBy(running::verify).isInstanceOf(MinitableException.class);
+        assertFails(SqlState.UNAVAILABLE, () -> read(110));
+        assertThat(disk.aside()).extracting(Aside::defect).containsExactly(Defect.LOST_HISTORY);
+    }
+
+    @Test
+    void aStoreFromBeforeLineagesIsCheckedByItsFloors() {
+        process.crash();
+        disk.saveHistory(SHARD, ByteString.EMPTY);
+        start();
+        branches = Lineages.branch(branches, 1, seconds(99));
+
+        assertThat(deliver(100, 110)).extracting(Gap::getDeclined).containsExactly(true);
+
+        world.runFor(SECOND);
+        assertThat(disk.aside()).extracting(Aside::defect).containsExactly(Defect.LOST_HISTORY);
+    }
+
+    @Test
+    void aReplicaThatMissedTooManyLeadersIsFilledAgain() {
+        for (int leader = 1; leader <= Lineages.MAX_BRANCHES; leader++) {
+            branches = Lineages.branch(branches, leader, seconds(100 + leader));
+        }
+
+        assertThat(deliver(100, 200)).extracting(Gap::getDeclined).containsExactly(true);
+
+        world.runFor(SECOND);
+        assertThat(deliver(100, 200)).singleElement().matches(gap -> !gap.hasFrontier() && !gap.getDeclined());
+        assertThat(disk.aside()).extracting(Aside::defect).containsExactly(Defect.UNVERIFIABLE);
+    }
+
+    @Test
+    void theBandsThatAForceEndsAreSetAside() {
+        TableDescriptor.Builder forced = table().addAbandonedTabletIds(9);
+        forced.getBandsBuilder(0).setId(BAND + 10).setReady(false);
+
+        publish(forced);
+
+        assertThat(disk.aside())
+                .singleElement()
+                .satisfies(aside -> assertThat(aside.store().floors()).containsKey(BAND));
     }
 
     @Test
@@ -271,6 +328,7 @@ class SampleServerTest {
                 .setBandId(BAND)
                 .setKeys(Messages.of(keys))
                 .setAt(seconds(at))
+                .setLineage(Lineages.of(branches, seconds(at)))
                 .addAllRows(List.of(rows))
                 .build();
         return others.rpc().call("sample", ForwardMethods.INSTALL, chunk, SECOND);
@@ -282,6 +340,7 @@ class SampleServerTest {
                         .setShardId(SHARD)
                         .setFrom(seconds(from))
                         .setTo(seconds(to))
+                        .setLineage(Lineages.of(branches, seconds(to)))
                         .addBands(BandChanges.newBuilder().setBandId(BAND).addAllChanges(List.of(changes))))
                 .build();
         return world.await(others.rpc().call("sample", ForwardMethods.DELIVER, delivery, SECOND))

@@ -2,6 +2,7 @@ package io.minitable.tablet.api;
 
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.Lineage;
 import java.util.OptionalLong;
 
 /** A replica on this node that has its data. Its answers hold until the loop's next task. */
@@ -18,6 +19,12 @@ public interface LocalTablet {
 
     /** Every write to {@link #range} at or below this timestamp has been applied here. */
     long last();
+
+    /** The history that has led to {@link #last}. */
+    Lineage lineage();
+
+    /** The timestamp of the latest entry with writes that this process has applied, or 0. */
+    long lastWrite();
 
     /**
      * The lowest {@code from} that {@link #changes} accepts for the band, or empty if some of the band

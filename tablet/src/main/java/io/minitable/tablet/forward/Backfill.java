@@ -2,6 +2,7 @@ package io.minitable.tablet.forward;
 
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -46,14 +47,14 @@ final class Backfill {
 
     /** A chunk with its message, which is made and measured on the reader's thread so that writes need not wait. */
     private record Encoded(RowChunk chunk, SnapshotChunk whole) {
-        static Encoded of(RowChunk chunk) {
-            SnapshotChunk whole = chunk.message(chunk.keys()).build();
+        static Encoded of(RowChunk chunk, Lineage lineage) {
+            SnapshotChunk whole = chunk.message(chunk.keys(), lineage).build();
             var _ = whole.getSerializedSize();
             return new Encoded(chunk, whole);
         }
 
         SnapshotChunk.Builder message(KeyRange part) {
-            return part.equals(chunk.keys()) ? whole.toBuilder() : chunk.message(part);
+            return part.equals(chunk.keys()) ? whole.toBuilder() : chunk.message(part, whole.getLineage());
         }
     }
 
@@ -74,10 +75,12 @@ final class Backfill {
         running = true;
         Need first = needs.getFirst();
         TabletView view = first.source.tablet().view();
+        Lineage lineage = first.source.tablet().lineage();
         context.reader()
                 .call(() -> {
                     try (view) {
-                        return Encoded.of(RowChunk.read(view, first.keys, first.feed.hashes(), context.messageBytes()));
+                        return Encoded.of(
+                                RowChunk.read(view, first.keys, first.feed.hashes(), context.messageBytes()), lineage);
                     }
                 })
                 .thenCompose(encoded -> share(encoded, first.feed.id()))

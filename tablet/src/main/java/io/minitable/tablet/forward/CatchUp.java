@@ -2,6 +2,7 @@ package io.minitable.tablet.forward;
 
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Gap;
+import io.minitable.protocol.Lineage;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.tablet.api.Changes;
@@ -40,8 +41,9 @@ final class CatchUp {
         }
         running = true;
         TabletView view = step.source.tablet().view();
+        Lineage lineage = step.source.tablet().lineage();
         context.reader()
-                .call(() -> read(view, step.feed, step.source.keys(), step.from))
+                .call(() -> read(view, lineage, step.feed, step.source.keys(), step.from))
                 .thenCompose(this::send)
                 .whenComplete((_, failure) -> context.environment().loop().execute(() -> {
                     running = false;
@@ -68,14 +70,14 @@ final class CatchUp {
         return furthest;
     }
 
-    private DeliveryDraft read(TabletView view, Feed feed, KeyRange keys, long from) {
+    private DeliveryDraft read(TabletView view, Lineage lineage, Feed feed, KeyRange keys, long from) {
         try (view) {
             Changes changes = view.changes(keys, feed.hashes(), from, context.messageBytes());
             if (changes.to() == from && from < view.at()) {
                 feed.cannotSend(from + 1);
             }
             DeliveryDraft draft = new DeliveryDraft();
-            draft.add(feed, keys, changes);
+            draft.add(feed, keys, changes, lineage);
             return draft;
         }
     }

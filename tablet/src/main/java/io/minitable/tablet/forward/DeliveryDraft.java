@@ -6,6 +6,7 @@ import io.minitable.protocol.BandChanges;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.DeliveryReply;
 import io.minitable.protocol.Gap;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.Segment;
 import io.minitable.rpc.Messages;
@@ -31,7 +32,7 @@ final class DeliveryDraft {
     }
 
     /** Bands of one tablet that cover the same time share a segment. */
-    void add(Feed feed, KeyRange keys, Changes changes) {
+    void add(Feed feed, KeyRange keys, Changes changes, Lineage lineage) {
         Feed.Advance sent = new Feed.Advance(keys, changes.from(), changes.to());
         if (entries.isEmpty()
                 || !entries.getLast().sent.equals(sent)
@@ -40,7 +41,8 @@ final class DeliveryDraft {
                     .setShardId(feed.id().shardId())
                     .setKeys(Messages.of(keys))
                     .setFrom(changes.from())
-                    .setTo(changes.to()));
+                    .setTo(changes.to())
+                    .setLineage(lineage));
         }
         BandChanges.Builder band = BandChanges.newBuilder().setBandId(feed.id().bandId());
         changes.changes().forEach(change -> band.addChanges(encode(change)));

@@ -4,14 +4,18 @@ import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.KeyRangeMap.Part;
+import io.minitable.protocol.Branch;
 import io.minitable.protocol.Gap;
+import io.minitable.protocol.Lineage;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.history.Lineages;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What this node believes about one replica's frontiers, for one band of one tablet. */
 final class Feed {
@@ -27,6 +31,9 @@ final class Feed {
 
     /** The changes at this timestamp are too large to send, so a frontier below it needs a snapshot. */
     private volatile long unsendable = NOTHING;
+
+    /** That of the latest live message, which the replica has taken if there are frontiers. */
+    private @Nullable Branch sentBranch;
 
     record Id(long tableId, long tabletId, long shardId, long bandId) {}
 
@@ -108,8 +115,12 @@ final class Feed {
         unsendable = timestamp;
     }
 
-    void liveSent() {
+    /** Gives as much of the tablet's lineage as the replica needs. */
+    Lineage liveSent(Lineage lineage) {
         overtaking.clear();
+        boolean known = frontiers.size() > 0 && Lineages.tip(lineage).equals(sentBranch);
+        sentBranch = Lineages.tip(lineage);
+        return known ? Lineages.abridge(lineage, 1) : lineage;
     }
 
     void liveAnswered(Advance sent, List<Gap> gaps) {

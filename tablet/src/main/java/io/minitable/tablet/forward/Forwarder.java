@@ -56,7 +56,10 @@ public final class Forwarder {
     /** Reads its settings now, and starts on the environment's loop, which must be the tablets' own. */
     public static Forwarder start(Environment environment, Cluster cluster, LocalTablets tablets) {
         Forwarder forwarder = new Forwarder(environment, cluster, tablets);
-        environment.loop().execute(() -> tablets.afterTick(forwarder::tick));
+        environment.loop().execute(() -> {
+            tablets.afterTick(forwarder::tick);
+            new LineageReporter(environment, cluster, tablets).start();
+        });
         environment.rpc().serve(ShardMethods.SOURCE_ROWS, new SourceRows(forwarder.context)::read);
         return forwarder;
     }

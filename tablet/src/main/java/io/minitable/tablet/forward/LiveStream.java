@@ -88,8 +88,7 @@ final class LiveStream {
         LocalTablet tablet = source.tablet();
         Changes changes = tablet.changes(source.keys(), feed.hashes(), feed.liveFrom(source), context.messageBytes());
         due |= changes.to() < tablet.last();
-        feed.liveSent();
-        draft.add(feed, source.keys(), changes);
+        draft.add(feed, source.keys(), changes, feed.liveSent(tablet.lineage()));
     }
 
     private void answered(Feed feed, Feed.Advance sent, List<Gap> gaps) {

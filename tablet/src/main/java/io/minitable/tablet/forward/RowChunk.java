@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Messages;
 import io.minitable.tablet.api.RowCursor;
@@ -44,9 +45,9 @@ record RowChunk(KeyRange keys, long at, List<StoredRow> rows, long bytes, long r
     }
 
     /** The message for a part of the chunk's keys. */
-    SnapshotChunk.Builder message(KeyRange part) {
+    SnapshotChunk.Builder message(KeyRange part, Lineage lineage) {
         SnapshotChunk.Builder message =
-                SnapshotChunk.newBuilder().setKeys(Messages.of(part)).setAt(at);
+                SnapshotChunk.newBuilder().setKeys(Messages.of(part)).setAt(at).setLineage(lineage);
         for (StoredRow row : rows) {
             Key key = row.key();
             if (part.contains(key)) {

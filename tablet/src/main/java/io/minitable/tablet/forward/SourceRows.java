@@ -4,6 +4,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.SourceRowsRequest;
 import io.minitable.rpc.Messages;
@@ -47,11 +48,14 @@ final class SourceRows {
         boolean reachable = tablet.completeFrom(hashes).orElse(Long.MAX_VALUE) <= request.getTimestamp();
         long at = reachable ? Math.min(request.getTimestamp(), tablet.last()) : tablet.last();
         TabletView view = tablet.view();
+        Lineage lineage = tablet.lineage();
         running++;
-        return context.reader().call(() -> read(view, keys, hashes, at)).whenComplete((_, _) -> running--);
+        return context.reader()
+                .call(() -> read(view, lineage, keys, hashes, at))
+                .whenComplete((_, _) -> running--);
     }
 
-    private SnapshotChunk read(TabletView view, KeyRange keys, HashBand hashes, long at) {
+    private SnapshotChunk read(TabletView view, Lineage lineage, KeyRange keys, HashBand hashes, long at) {
         int maxBytes = context.messageBytes() * CHUNK_MESSAGES;
         try (view) {
             RowChunk chunk = RowChunk.read(view, keys, hashes, maxBytes);
@@ -60,7 +64,7 @@ final class SourceRows {
                 chunk = since.to() == view.at() ? undo(chunk, since) : chunk;
             }
             traffic.sent(chunk.bytes());
-            return chunk.message(chunk.keys()).build();
+            return chunk.message(chunk.keys(), lineage).build();
         }
     }
 

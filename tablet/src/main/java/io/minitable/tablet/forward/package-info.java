@@ -5,7 +5,7 @@
  * the replica answers with its gaps. A gap is closed from the cheapest place that has the history: the next live segment
  * starts earlier, a catch-up reads the stored change log, or a snapshot reads the rows.
  *
- * <p>Every message is read from applied history, and no segment starts before its log is complete. Nothing else here
+ * <p>Every message is read from applied history and carries its lineage, and no segment starts before its log is complete. Nothing else here
  * matters to exactness: a feed's state only saves work, and the replica's next answer corrects it. Nothing is queued.
  * A peer has at most one message of each kind in flight, and no write ever waits for one.
  */

@@ -1,10 +1,12 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.replication.ReplicaStatus;
+import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
  * Puts a leader's work into its log. The requests of one turn of its node share an entry, and so do those that arrive
@@ -35,21 +38,26 @@ public final class Proposer {
     private static final int LARGE_BYTES = 64 << 10;
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+    private static final long BRANCH_AFTER_MICROS = 2 * Micros.PER_SECOND;
 
     private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<WriteResult> result) {}
 
     private final Loop loop;
+    private final RandomGenerator random;
     private final ProposalTurns turns;
     private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Replica replica;
     private final ReadAhead readAhead;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private long branchId;
+    private long lastProposed;
     private int entriesInFlight;
     private boolean drainScheduled;
 
-    Proposer(Loop loop, ProposalTurns turns, ClusterClock clock, StoreKeeper keeper, Replica replica) {
-        this.loop = loop;
+    Proposer(Environment environment, ProposalTurns turns, ClusterClock clock, StoreKeeper keeper, Replica replica) {
+        this.loop = environment.loop();
+        this.random = environment.random();
         this.turns = turns;
         this.clock = clock;
         this.keeper = keeper;
@@ -91,6 +99,7 @@ public final class Proposer {
         command.setFormatVersion(Formats.VERSION)
                 .setProposedTimestamp(clock.lowerBoundMicros())
                 .setAheadTo(Overrun.aheadTo(replica.tablet(), command.getWritesList(), clock));
+        command.setBranchId(branchId(command.getProposedTimestamp()));
         ReplicaStatus status = replica.group().status();
         Runnable release = readAhead.prepare(command, status.lastIndex() - status.appliedIndex() == entriesInFlight);
         entriesInFlight++;
@@ -99,6 +108,15 @@ public final class Proposer {
             entriesInFlight--;
             drainSoon();
         });
+    }
+
+    /** A machine that is restored with its memory goes on leading, and only the jump of its clock gives it away. */
+    private long branchId(long timestamp) {
+        if (branchId == 0 || timestamp - lastProposed > BRANCH_AFTER_MICROS) {
+            branchId = random.nextLong() | 1;
+        }
+        lastProposed = timestamp;
+        return branchId;
     }
 
     private void drainSoon() {

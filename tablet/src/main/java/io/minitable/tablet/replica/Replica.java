@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletDescriptor;
@@ -12,7 +13,7 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.SnapshotSource;
 import io.minitable.replication.StateMachine;
-import io.minitable.rpc.Loop;
+import io.minitable.rpc.Environment;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.Changes;
@@ -39,11 +40,17 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
     private boolean retired;
 
-    Replica(Replicas replicas, Loop loop, ProposalTurns turns, ClusterClock clock, StoreKeeper keeper, Tablet tablet) {
+    Replica(
+            Replicas replicas,
+            Environment environment,
+            ProposalTurns turns,
+            ClusterClock clock,
+            StoreKeeper keeper,
+            Tablet tablet) {
         this.replicas = replicas;
         this.keeper = keeper;
         this.tablet = tablet;
-        this.proposer = new Proposer(loop, turns, clock, keeper, this);
+        this.proposer = new Proposer(environment, turns, clock, keeper, this);
     }
 
     public Tablet tablet() {
@@ -208,6 +215,16 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     @Override
     public OptionalLong completeFrom(HashBand band) {
         return tablet.completeFrom(band);
+    }
+
+    @Override
+    public Lineage lineage() {
+        return tablet.lineage();
+    }
+
+    @Override
+    public long lastWrite() {
+        return tablet.lastWrite();
     }
 
     @Override

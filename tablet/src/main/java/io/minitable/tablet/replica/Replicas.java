@@ -123,7 +123,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     }
 
     Replica add(Tablet tablet) {
-        Replica replica = new Replica(this, environment.loop(), turns, clock, keeper, tablet);
+        Replica replica = new Replica(this, environment, turns, clock, keeper, tablet);
         if (byId.put(tablet.id(), replica) != null) {
             throw environment.halt("tablet " + tablet.id() + " was made twice", new IllegalStateException());
         }

@@ -5,7 +5,9 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Branch;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletOverrun;
@@ -13,6 +15,7 @@ import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.history.Lineages;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.Batch;
@@ -33,6 +36,7 @@ public final class Tablet {
     private KeyRange range;
     private long appliedIndex;
     private long last;
+    private long lastWrite;
     private TabletOverrun overrun;
 
     /**
@@ -74,6 +78,7 @@ public final class Tablet {
      */
     public Applied apply(long index, TabletCommand command, Supplier<GroupMembers> members) {
         Formats.requireKnown(command.getFormatVersion(), "a log entry of tablet " + id());
+        boolean branched = enterBranch(command.getBranchId());
         RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList());
         EntryWrites writes = new EntryWrites(stored, range, retries, last, command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
@@ -81,10 +86,11 @@ public final class Tablet {
             results.add(record.getSealed() ? new WriteResult.Refused(sealedError()) : writes.apply(write));
         }
         last = writes.last();
+        lastWrite = command.getWritesCount() > 0 ? last : lastWrite;
         overrun = Overrun.after(overrun, command, last);
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
-        boolean recordChanged = command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
+        boolean recordChanged = branched || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
         new ChangeWriter(store, before, stored, tail).write(writes, batch -> {
             if (recordChanged) {
                 saveRecord(batch);
@@ -97,6 +103,19 @@ public final class Tablet {
         appliedIndex = index;
         tail.trim(last);
         return new Applied(results, child);
+    }
+
+    /** Says whether the entry begins a branch. */
+    private boolean enterBranch(long branchId) {
+        List<Branch> branches = record.getBranchesList();
+        if (branchId == 0 || (!branches.isEmpty() && branches.getLast().getId() == branchId)) {
+            return false;
+        }
+        record = record.toBuilder()
+                .clearBranches()
+                .addAllBranches(Lineages.branch(branches, branchId, last))
+                .build();
+        return true;
     }
 
     private @Nullable Tablet act(long index, TabletCommand command, Supplier<GroupMembers> members) {
@@ -210,6 +229,15 @@ public final class Tablet {
 
     public long last() {
         return last;
+    }
+
+    public Lineage lineage() {
+        return Lineages.of(record.getBranchesList(), last);
+    }
+
+    /** The timestamp of the latest entry with writes that this object has applied, or 0. */
+    public long lastWrite() {
+        return lastWrite;
     }
 
     public TabletOverrun overrun() {

@@ -110,6 +110,19 @@ public final class History {
                                 .forEach(attempt -> attempt.outcome = Attempt.Outcome.UNKNOWN)));
     }
 
+    /** Forgets all that was seen. No operation may be under way. */
+    public void clear() {
+        tables.clear();
+        watermarks.clear();
+        sampleReads.clear();
+        acknowledged.clear();
+    }
+
+    /** Takes the rows that have been read since {@link #clear} for written, whatever their past. */
+    public void inheritRowsRead() {
+        tables.values().forEach(keys -> keys.values().forEach(KeyHistory::inheritRowRead));
+    }
+
     /** Throws the first {@link BrokenPromise}. Call it once, at the end. */
     public void check() {
         for (SampleRead read : sampleReads) {

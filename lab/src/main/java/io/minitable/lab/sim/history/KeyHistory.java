@@ -1,5 +1,6 @@
 package io.minitable.lab.sim.history;
 
+import io.minitable.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,13 @@ public final class KeyHistory {
     /** The highest commit timestamp that was acknowledged, or 0. */
     public long latestTimestamp() {
         return attempts.stream().mapToLong(attempt -> attempt.timestamp).max().orElse(0);
+    }
+
+    void inheritRowRead() {
+        if (!reads.isEmpty() && reads.getFirst().version.exists()) {
+            attempts.add(
+                    new Attempt(0, Mutation.Kind.PUT, reads.getFirst().version.value(), 0, Long.MIN_VALUE));
+        }
     }
 
     /** Takes a read as proof that a write was applied, which has to agree with all else that is known of that write. */

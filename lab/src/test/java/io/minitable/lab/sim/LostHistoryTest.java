@@ -1,0 +1,199 @@
+package io.minitable.lab.sim;
+
+import static io.minitable.lab.sim.SampleScene.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Rate;
+import io.minitable.protocol.Delivery;
+import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ShardHistoryRecord.Defect;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.methods.KeeperMethods;
+import io.minitable.sample.memory.MemoryShardStorage.Aside;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All the tablet servers come back from copies of their disks, which lack a write that was acknowledged. */
+class LostHistoryTest {
+    private static final long KEY = 40;
+
+    private final SampleScene scene = new SampleScene(2, Map.of("tablet.change_log_age", "4s"), "100%");
+    private final List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
+    private final Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
+    private long lostWrite;
+
+    @Test
+    void theSamplesSetTheirRowsAsideAndFollowTheSource() {
+        backUp();
+        writeWhatWillBeLost();
+        long bandId = scene.table().descriptor().getBands(0).getId();
+
+        restore();
+
+        assertReportedAndRebuilt("s1", "s2", "the controllers");
+        for (SimulatedNode sample : samples) {
+            Aside aside = sample.disks().samples().aside().getFirst();
+            List<Long> kept = new ArrayList<>();
+            aside.store()
+                    .scan(
+                            bandId,
+                            KeyRange.only(Key.of(KEY)),
+                            Long.MAX_VALUE,
+                            row -> kept.add(row.getCommitTimestamp()));
+            assertThat(kept).containsExactly(lostWrite);
+            assertThat(sample.disks().samples().aside())
+                    .extracting(Aside::defect)
+                    .containsExactly(Defect.LOST_HISTORY);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 20})
+    void samplesThatWereDownMeanwhileNoticeItWhateverClosesTheirGap(int secondsDown) {
+        backUp();
+        writeWhatWillBeLost();
+        scene.runSeconds(4);
+        samples.forEach(SimulatedNode::crash);
+
+        restore();
+        scene.runSeconds(secondsDown);
+        scene.cluster.heal();
+
+        assertReportedAndRebuilt("s1", "s2");
+    }
+
+    @Test
+    void aLossIsToldThoughTheSamplesCrashBeforeTheControllersHear() {
+        backUp();
+        writeWhatWillBeLost();
+        scene.network.hold(packet -> packet.method().equals(KeeperMethods.REPORT_HISTORY));
+        restore();
+        scene.runUntil(() -> !samples.getFirst().disks().samples().aside().isEmpty());
+        samples.forEach(SimulatedNode::restart);
+        scene.stopHolding();
+
+        assertReportedAndRebuilt("s1");
+    }
+
+    @Test
+    void aLateMessageOfTheLostHistoryDoesNotBringItBack() {
+        backUp();
+        writeWhatWillBeLost();
+        scene.network.hold(packet -> !packet.isAnswer() && packet.message() instanceof Delivery);
+        scene.runSeconds(2);
+        scene.stopHolding();
+        restore();
+        assertReportedAndRebuilt("s1", "s2");
+
+        scene.network.release();
+        scene.runSeconds(2);
+
+        assertThat(samples)
+                .allSatisfy(
+                        sample -> assertThat(sample.disks().samples().aside()).hasSize(1));
+    }
+
+    @Test
+    void aChildOfASplitThatHasMovedIsFoundOut() {
+        scene.split(KEY);
+        scene.moveOffLeader(KEY);
+        scene.cluster.await("whole tablets", () -> Simulation.isWhole(scene.cluster));
+        backUp();
+        writeWhatWillBeLost();
+
+        restore();
+
+        assertReportedAndRebuilt("s1", "s2", "the controllers");
+    }
+
+    @Test
+    void aSplitThatIsUndoneIsFoundOut() {
+        backUp();
+        scene.split(KEY);
+        writeWhatWillBeLost();
+
+        restore();
+
+        awaitReport("s1", "s2", "the controllers");
+    }
+
+    @Test
+    void controllersThatRestartedNoticeItInATableWithoutSamples() {
+        scene.world.await(scene.cluster.control().dropSample(TABLE, Rate.WHOLE));
+        backUp();
+        writeWhatWillBeLost();
+        scene.cluster.nodes().forEach(SimulatedNode::crash);
+
+        restore();
+        scene.cluster.heal();
+
+        awaitReport("the controllers");
+    }
+
+    @Test
+    void electionsSplitsMovesAndOneOldDiskRaiseNoAlarm() {
+        scene.churn();
+        SimulatedNode forgetful = scene.leader(KEY);
+        SimulatedNode.Backup backup = forgetful.backUp();
+        scene.split(KEY);
+        scene.moveOffLeader(0);
+        forgetful.restore(backup);
+        scene.cluster.awaitHealthy();
+        scene.cluster.nodes().forEach(SimulatedNode::restart);
+        scene.finish();
+
+        assertThat(scene.cluster.lostWrites()).isEmpty();
+        assertThat(samples)
+                .allSatisfy(
+                        sample -> assertThat(sample.disks().samples().aside()).isEmpty());
+    }
+
+    private void backUp() {
+        scene.runSeconds(1);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(node -> backups.put(node, node.backUp()));
+    }
+
+    private void writeWhatWillBeLost() {
+        scene.runSeconds(1);
+        lostWrite = scene.put(KEY);
+        scene.workload.awaitFresh(TABLE);
+        scene.runSeconds(2);
+    }
+
+    private void restore() {
+        backups.keySet().forEach(SimulatedNode::crash);
+        backups.forEach(SimulatedNode::restore);
+    }
+
+    private void awaitReport(String... witnesses) {
+        for (String witness : witnesses) {
+            scene.cluster.await(
+                    "a report by " + witness,
+                    () -> scene.cluster.lostWrites().stream()
+                            .filter(this::coversTheLostWrite)
+                            .flatMap(loss -> loss.getNotesList().stream())
+                            .anyMatch(note -> note.startsWith(witness)));
+        }
+    }
+
+    private boolean coversTheLostWrite(LostWrites loss) {
+        return loss.getTableName().equals(TABLE)
+                && Messages.range(loss.getKeys()).contains(Key.of(KEY))
+                && loss.getFrom() < lostWrite
+                && lostWrite <= loss.getTo();
+    }
+
+    private void assertReportedAndRebuilt(String... witnesses) {
+        awaitReport(witnesses);
+        scene.workload.startOver();
+        scene.finish();
+    }
+}

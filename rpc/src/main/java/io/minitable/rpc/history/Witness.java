@@ -1,0 +1,138 @@
+package io.minitable.rpc.history;
+
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
+import io.minitable.core.KeyRangeMap.Part;
+import io.minitable.protocol.Branch;
+import io.minitable.protocol.Lineage;
+import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.WitnessedKeys;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.history.Lineages.Relation;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers the furthest lineage that it has heard for each key of one table, and judges others by it. */
+public final class Witness {
+    /** Enough to recognise the late messages of the last few leaders. */
+    private static final int BRANCHES = 4;
+
+    private final KeyRangeMap<Seen> seen = new KeyRangeMap<>();
+
+    private record Seen(
+            List<Branch> branches, long last, @Nullable Branch lostBranch) {
+        static Seen of(Lineage lineage, @Nullable Branch lostBranch) {
+            return new Seen(Lineages.abridge(lineage, BRANCHES).getBranchesList(), lineage.getLast(), lostBranch);
+        }
+
+        Lineage lineage() {
+            return Lineages.of(branches, last);
+        }
+
+        /** A message of the lost history that is still on its way must not bring that history back. */
+        Relation relate(Lineage heard) {
+            Relation relation = Lineages.compare(lineage(), heard);
+            boolean late = Lineages.tip(heard).equals(lostBranch) && heard.getLast() <= last;
+            return relation == Relation.FORKED && late ? Relation.TOO_EARLY : relation;
+        }
+    }
+
+    /** What a witness makes of a lineage. */
+    public sealed interface Verdict {
+        /** Verdicts that need no details. */
+        enum Plain implements Verdict {
+            /** There is one history, and the witness has followed it. */
+            AGREED,
+            /** The sender is too far behind to be judged. Nothing has changed. */
+            SENDER_BEHIND,
+            /** The witness is too far behind to judge. Nothing has changed; it may {@link #forget} the keys. */
+            WITNESS_BEHIND
+        }
+
+        /**
+         * The sender lacks a part of what the witness had seen. The witness now follows the sender.
+         *
+         * @param losses with their keys and times
+         */
+        record Forked(List<LostWrites> losses) implements Verdict {}
+    }
+
+    public Witness(List<WitnessedKeys> saved) {
+        for (WitnessedKeys keys : saved) {
+            seen.put(
+                    Messages.range(keys.getKeys()),
+                    Seen.of(keys.getLineage(), keys.hasLostBranch() ? keys.getLostBranch() : null));
+        }
+    }
+
+    public Verdict hear(KeyRange keys, Lineage heard) {
+        if (followsOn(keys, heard)) {
+            return Verdict.Plain.AGREED;
+        }
+        List<Part<Seen>> parts = seen.within(keys);
+        Set<Relation> relations = EnumSet.noneOf(Relation.class);
+        parts.forEach(part -> relations.add(part.value().relate(heard)));
+        if (!relations.contains(Relation.FORKED)) {
+            if (relations.contains(Relation.TOO_EARLY)) {
+                return Verdict.Plain.SENDER_BEHIND;
+            }
+            if (relations.contains(Relation.TOO_LATE)) {
+                return Verdict.Plain.WITNESS_BEHIND;
+            }
+        }
+        seen.gaps(keys).forEach(unseen -> seen.put(unseen, Seen.of(heard, null)));
+        List<LostWrites> losses = new ArrayList<>();
+        for (Part<Seen> part : parts) {
+            Seen before = part.value();
+            Relation relation = before.relate(heard);
+            if (relation == Relation.LATER) {
+                seen.put(part.range(), Seen.of(heard, before.lostBranch));
+            } else if (relation == Relation.FORKED) {
+                seen.put(part.range(), Seen.of(heard, before.branches.getLast()));
+                losses.add(LostWrites.newBuilder()
+                        .setKeys(Messages.of(part.range()))
+                        .setFrom(Lineages.fork(before.lineage(), heard))
+                        .setTo(before.last)
+                        .build());
+            }
+        }
+        return losses.isEmpty() ? Verdict.Plain.AGREED : new Verdict.Forked(losses);
+    }
+
+    /** Nearly every message comes from the same leader as the one before, and is about the same keys. */
+    private boolean followsOn(KeyRange keys, Lineage heard) {
+        Seen before = seen.get(keys.start());
+        return before != null
+                && before.branches.getLast().equals(Lineages.tip(heard))
+                && seen.replace(
+                        keys,
+                        before,
+                        new Seen(before.branches, Math.max(before.last, heard.getLast()), before.lostBranch));
+    }
+
+    /** Whether it has heard of any of the keys. */
+    public boolean knows(KeyRange keys) {
+        return !seen.overlapping(keys).isEmpty();
+    }
+
+    public void forget(KeyRange keys) {
+        seen.remove(keys);
+    }
+
+    public List<WitnessedKeys> save() {
+        List<WitnessedKeys> saved = new ArrayList<>();
+        for (Part<Seen> part : seen.parts()) {
+            WitnessedKeys.Builder keys = WitnessedKeys.newBuilder()
+                    .setKeys(Messages.of(part.range()))
+                    .setLineage(part.value().lineage());
+            if (part.value().lostBranch != null) {
+                keys.setLostBranch(part.value().lostBranch);
+            }
+            saved.add(keys.build());
+        }
+        return saved;
+    }
+}

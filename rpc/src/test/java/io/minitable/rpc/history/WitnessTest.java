@@ -1,0 +1,120 @@
+package io.minitable.rpc.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.Branch;
+import io.minitable.protocol.Lineage;
+import io.minitable.protocol.LostWrites;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.history.Witness.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class WitnessTest {
+    private static final List<KeyRange> HALVES = KeyRange.ALL.splitAt(Key.of(5L));
+
+    private final Random random = new Random(1);
+    private final Witness witness = new Witness(List.of());
+
+    @Test
+    void pointsOfOneHistoryNeverForkInAnyOrderHoweverAbridged() {
+        for (int run = 0; run < 200; run++) {
+            List<Lineage> points = grow(Lineages.of(List.of(), 0), 300);
+            Witness fresh = new Witness(List.of());
+            for (int i = 0; i < 100; i++) {
+                Lineage point = Lineages.abridge(any(points), 1 + random.nextInt(8));
+                KeyRange keys = random.nextBoolean() ? KeyRange.ALL : any(HALVES);
+                assertThat(fresh.hear(keys, point)).isInstanceOf(Verdict.Plain.class);
+                fresh = new Witness(fresh.save());
+            }
+        }
+    }
+
+    @Test
+    void aTabletThatWentBackIsNeverAgreedWithAndIsFoundOutOnceItsTimeHasCaughtUp() {
+        for (int run = 0; run < 2_000; run++) {
+            List<Lineage> points = grow(Lineages.of(List.of(), 0), 60);
+            Lineage known = points.getLast();
+            Lineage copy = any(points);
+            Witness fresh = new Witness(List.of());
+            fresh.hear(KeyRange.ALL, known);
+            Lineage restored = elect(copy, copy.getLast() + 1 + random.nextInt(100));
+
+            Verdict verdict = fresh.hear(KeyRange.ALL, restored);
+            if (verdict == Verdict.Plain.SENDER_BEHIND) {
+                verdict = fresh.hear(KeyRange.ALL, at(restored, known.getLast() + 1));
+            }
+
+            if (copy.getLast() < known.getLast()) {
+                assertThat(verdict).isEqualTo(forked(KeyRange.ALL, copy.getLast(), known.getLast()));
+            }
+        }
+    }
+
+    @Test
+    void onlyTheKeysThatWentFurtherAreLostWhenASplitIsUndone() {
+        Lineage parent = elect(Lineages.of(List.of(), 0), 10);
+        witness.hear(KeyRange.ALL, parent);
+        witness.hear(HALVES.getLast(), elect(parent, 30));
+
+        assertThat(witness.hear(KeyRange.ALL, elect(parent, 50))).isEqualTo(forked(HALVES.getLast(), 10, 30));
+    }
+
+    @Test
+    void aLateMessageOfTheLostHistoryIsTurnedAway() {
+        Lineage copy = elect(Lineages.of(List.of(), 0), 10);
+        witness.hear(KeyRange.ALL, at(copy, 20));
+        Lineage restored = elect(copy, 40);
+        assertThat(witness.hear(KeyRange.ALL, restored)).isEqualTo(forked(KeyRange.ALL, 10, 20));
+
+        assertThat(witness.hear(KeyRange.ALL, at(copy, 21))).isEqualTo(Verdict.Plain.SENDER_BEHIND);
+        assertThat(witness.hear(KeyRange.ALL, at(restored, 41))).isEqualTo(Verdict.Plain.AGREED);
+    }
+
+    @Test
+    void aWitnessThatMissedMoreBranchesThanAreListedCannotJudge() {
+        Lineage lineage = elect(Lineages.of(List.of(), 0), 10);
+        witness.hear(KeyRange.ALL, lineage);
+        for (int i = 0; i < Lineages.MAX_BRANCHES; i++) {
+            lineage = elect(lineage, lineage.getLast() + 1);
+        }
+
+        assertThat(witness.hear(KeyRange.ALL, lineage)).isEqualTo(Verdict.Plain.WITNESS_BEHIND);
+    }
+
+    /** The points that a tablet goes through. Some leaders leave its time as it was. */
+    private List<Lineage> grow(Lineage start, int steps) {
+        List<Lineage> points = new ArrayList<>(List.of(start));
+        for (int step = 0; step < steps; step++) {
+            Lineage now = points.getLast();
+            long last = now.getLast() + random.nextInt(3);
+            points.add(random.nextInt(3) == 0 ? elect(now, last) : at(now, last));
+        }
+        return points;
+    }
+
+    private Lineage elect(Lineage lineage, long last) {
+        List<Branch> branches = Lineages.branch(lineage.getBranchesList(), random.nextLong(), lineage.getLast());
+        return Lineages.of(branches, last);
+    }
+
+    private static Lineage at(Lineage lineage, long last) {
+        return Lineages.of(lineage.getBranchesList(), last);
+    }
+
+    private static Verdict forked(KeyRange keys, long from, long to) {
+        return new Verdict.Forked(List.of(LostWrites.newBuilder()
+                .setKeys(Messages.of(keys))
+                .setFrom(from)
+                .setTo(to)
+                .build()));
+    }
+
+    private <T> T any(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

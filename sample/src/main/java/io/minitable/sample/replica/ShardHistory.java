@@ -1,0 +1,143 @@
+package io.minitable.sample.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.ShardHistoryRecord;
+import io.minitable.protocol.ShardHistoryRecord.Defect;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.rpc.Worker;
+import io.minitable.rpc.history.Lineages;
+import io.minitable.rpc.history.Witness;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Which history a replica's rows belong to, and whether its store may be used. The record is saved before any floor
+ * rises, so after a crash too the witness is at or beyond all that the store holds.
+ */
+final class ShardHistory {
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_UNREPORTED = 1_000;
+
+    private final long shardId;
+    private final ShardFiles files;
+    private final Witness witness;
+    private final List<LostWrites> unreported;
+    private Defect defect;
+    private long lastAbandonedTabletId;
+    private boolean served;
+    private boolean recorded;
+
+    private ShardHistory(long shardId, ShardFiles files, ShardHistoryRecord record) {
+        this.shardId = shardId;
+        this.files = files;
+        this.witness = new Witness(record.getWitnessedList());
+        this.unreported = new ArrayList<>(record.getUnreportedList());
+        this.defect = record.getDefect();
+        this.lastAbandonedTabletId = record.getLastAbandonedTabletId();
+        this.served = record.getServed();
+        this.recorded = record.getFormatVersion() != 0;
+    }
+
+    /** It blocks. */
+    static ShardHistory load(long shardId, ShardFiles files) {
+        try {
+            ShardHistoryRecord record =
+                    ShardHistoryRecord.parseFrom(files.history(shardId).orElse(ByteString.EMPTY));
+            if (record.getFormatVersion() > FORMAT_VERSION) {
+                throw SqlState.DATA_CORRUPTED.error("the history of shard " + shardId + " has an unknown format");
+            }
+            return new ShardHistory(shardId, files, record);
+        } catch (InvalidProtocolBufferException e) {
+            throw SqlState.DATA_CORRUPTED.error("the history of shard " + shardId + " is malformed: " + e.getMessage());
+        }
+    }
+
+    /** In place of a record that cannot be read. */
+    static ShardHistory blank(long shardId, ShardFiles files) {
+        return new ShardHistory(shardId, files, ShardHistoryRecord.getDefaultInstance());
+    }
+
+    /** A store without a record is new, or was filled before tablets had branches. */
+    void opened(Collection<KeyRangeMap<Long>> floors, TableDescriptor table) {
+        if (!recorded) {
+            recorded = true;
+            lastAbandonedTabletId = lastAbandoned(table);
+            for (KeyRangeMap<Long> band : floors) {
+                band.parts().forEach(floor -> witness.hear(floor.range(), Lineages.of(List.of(), floor.value())));
+            }
+        }
+    }
+
+    void noteReadiness(TableDescriptor table) {
+        served |= table.getBandsList().stream().anyMatch(BandDescriptor::getReady);
+    }
+
+    /**
+     * Forgets all lineages if a tablet has been replaced, and says whether that was by force. Before any band is ready
+     * it is routine, for a tablet that never started.
+     */
+    boolean followReplacement(TableDescriptor table) {
+        if (lastAbandoned(table) == lastAbandonedTabletId) {
+            return false;
+        }
+        lastAbandonedTabletId = lastAbandoned(table);
+        witness.forget(KeyRange.ALL);
+        return served;
+    }
+
+    private static long lastAbandoned(TableDescriptor table) {
+        List<Long> abandoned = table.getAbandonedTabletIdsList();
+        return abandoned.isEmpty() ? 0 : abandoned.getLast();
+    }
+
+    Witness witness() {
+        return witness;
+    }
+
+    Defect defect() {
+        return defect;
+    }
+
+    /** Of several defects the gravest counts, since those stores are kept longest. */
+    void condemn(Defect found) {
+        defect = found.getNumber() > defect.getNumber() ? found : defect;
+    }
+
+    void storeReplaced() {
+        defect = Defect.NONE;
+    }
+
+    void addUnreported(LostWrites loss) {
+        if (unreported.size() < MAX_UNREPORTED) {
+            unreported.add(loss);
+        }
+    }
+
+    List<LostWrites> unreported() {
+        return List.copyOf(unreported);
+    }
+
+    void reported(List<LostWrites> losses) {
+        unreported.removeAll(losses);
+    }
+
+    /** A task for a worker, which saves the record as it is now. */
+    Worker.Task saver() {
+        ShardHistoryRecord record = ShardHistoryRecord.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addAllWitnessed(witness.save())
+                .setDefect(defect)
+                .addAllUnreported(unreported)
+                .setLastAbandonedTabletId(lastAbandonedTabletId)
+                .setServed(served)
+                .build();
+        return () -> files.saveHistory(shardId, record.toByteString());
+    }
+}
