@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param lastTerm with {@code lastIndex}, the end of its log: the highest is the best to force
  * @param hasState whether it has a state machine; without one it cannot be forced
+ * @param damaged whether its log is known to lack entries that it had, and no other replica has given them yet
  * @param waitingFor the nodes that must report before it may vote again
  * @param caughtUp whether it votes, knows a leader, has room for entries and has applied nearly all that is committed
  */
@@ -17,5 +18,6 @@ public record ReplicaStatus(
         long lastIndex,
         long appliedIndex,
         boolean hasState,
+        boolean damaged,
         List<NodeRef> waitingFor,
         boolean caughtUp) {}

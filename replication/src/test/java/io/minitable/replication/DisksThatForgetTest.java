@@ -2,7 +2,6 @@ package io.minitable.replication;
 
 import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.minitable.simulation.World;
@@ -213,15 +212,6 @@ class DisksThatForgetTest {
         assertThat(damageCount(first)).isEqualTo(1);
         groups.write(GROUP, 1);
         groups.awaitSettled(GROUP);
-    }
-
-    @Test
-    void aCorruptLogWithNoOtherCopyStopsTheNode() {
-        groups.found(GROUP, 1);
-        groups.write(GROUP, 20);
-        first.crash();
-        first.disk.corrupt(first.disk.list().getFirst(), 300);
-        assertThatThrownBy(first::start).hasMessageContaining("fails its checksum");
     }
 
     private static double damageCount(TestNode node) {

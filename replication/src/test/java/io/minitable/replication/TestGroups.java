@@ -20,6 +20,11 @@ import java.util.function.BooleanSupplier;
 final class TestGroups {
     static final long GROUP = 1;
     static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Map<String, String> SMALL_LOGS = Map.of(
+            "replication.segment_bytes", "2kb",
+            "replication.retained_log_bytes", "4kb",
+            "replication.max_log_bytes", "128kb",
+            "replication.max_pending_entries", "32");
 
     final World world;
     final History history = new History();
@@ -27,17 +32,13 @@ final class TestGroups {
     private int writes;
 
     TestGroups(long seed, int nodeCount) {
+        this(seed, nodeCount, SMALL_LOGS);
+    }
+
+    TestGroups(long seed, int nodeCount, Map<String, String> values) {
         world = new World(seed);
         world.network().observe(new KeptPromises(this)::observe);
-        Settings settings = new Settings(Map.of(
-                "replication.segment_bytes",
-                "2kb",
-                "replication.retained_log_bytes",
-                "4kb",
-                "replication.max_log_bytes",
-                "128kb",
-                "replication.max_pending_entries",
-                "32"));
+        Settings settings = new Settings(values);
         for (int node = 0; node < nodeCount; node++) {
             nodes.add(new TestNode(world, history, settings, "node" + node));
         }

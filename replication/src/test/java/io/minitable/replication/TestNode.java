@@ -72,6 +72,25 @@ final class TestNode {
         boot(world.start(backup.self(), settings), backup.flushed());
     }
 
+    /** Takes a snapshot of the machine with its memory, and goes on in a new process. The result puts the snapshot back. */
+    Runnable snapshotWithMemory() {
+        VirtualProcess oldProcess = process;
+        MemoryDisk oldDisk = disk;
+        LedgerStore oldStore = store;
+        ReplicationHost<Long> oldHost = host;
+        process.freeze();
+        disk = disk.copy();
+        start();
+        return () -> {
+            crash();
+            process = oldProcess;
+            disk = oldDisk;
+            store = oldStore;
+            host = oldHost;
+            process.thaw();
+        };
+    }
+
     /** Starts again with an empty disk, and so as a new node. */
     void wipe() {
         crash();

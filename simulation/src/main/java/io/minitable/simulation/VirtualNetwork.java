@@ -136,6 +136,10 @@ public final class VirtualNetwork {
         }
     }
 
+    void detach(VirtualProcess process) {
+        processes.remove(process.self().getAddress());
+    }
+
     @Nullable
     VirtualProcess processAt(String address) {
         VirtualProcess process = processes.get(address);

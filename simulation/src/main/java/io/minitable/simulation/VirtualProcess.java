@@ -67,6 +67,18 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         }
     }
 
+    /** Pauses the process and frees its address, as a snapshot of a machine's memory that is kept for later. */
+    public void freeze() {
+        pause();
+        world.network().detach(this);
+    }
+
+    /** Resumes a frozen process, which knows nothing of what has used its address meanwhile. */
+    public void thaw() {
+        world.network().attach(this);
+        resume();
+    }
+
     public void setWallClockError(Duration error) {
         wallClockErrorMicros = error.toNanos() / 1_000;
     }

@@ -108,10 +108,11 @@ public final class ControlGroup {
     private void complain(ReplicatedGroup<ControlResult> group) {
         ReplicaStatus status = group.status();
         LOG.warn(
-                "This controller knows no leader. It waits for {}, and its log ends at term {}, index {}. See to its disk, its "
+                "This controller knows no leader. It waits for {}, and its {} ends at term {}, index {}. See to its disk, its "
                         + "network and the other controllers. Only if their data is lost for good, restart the one with the "
                         + "latest log with --set controller.force_recovery=VALUE, which for this one is {}",
                 status.waitingFor().stream().map(NodeRef::getName).toList(),
+                status.damaged() ? "damaged log" : "log",
                 status.lastTerm(),
                 status.lastIndex(),
                 forceTokenOf(group));

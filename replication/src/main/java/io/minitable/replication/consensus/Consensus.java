@@ -8,6 +8,9 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.exception.CannotReplicateException;
+import io.microraft.exception.IndeterminateStateException;
+import io.microraft.exception.NotLeaderException;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
@@ -44,6 +47,7 @@ public final class Consensus {
     private final Owner owner;
     private final LogBridge bridge;
     private final RaftNodeImpl node;
+    private final Failures failures = new Failures();
 
     private @Nullable Leadership leadership;
     private long quietUntilTick;
@@ -162,9 +166,18 @@ public final class Consensus {
     public void confirmLeadership(LongConsumer callback) {
         run(() -> {
             var _ = node.query(Model.COMMAND, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-                    .handle((result, failure) -> failure == null ? result.getCommitIndex() : 0L)
+                    .handle((result, failure) -> failure == null ? result.getCommitIndex() : refused(failure))
                     .thenAccept(index -> surroundings.outbox().atEndOfTurn(() -> callback.accept(index)));
         });
+    }
+
+    private long refused(Throwable failure) {
+        if (!(failure instanceof NotLeaderException
+                || failure instanceof CannotReplicateException
+                || failure instanceof IndeterminateStateException)) {
+            failures.add(failure);
+        }
+        return 0;
     }
 
     private void receiveAppendReply(NodeRef sender, GroupMessage message) {
@@ -193,8 +206,12 @@ public final class Consensus {
         if (stopped) {
             return;
         }
-        work.run();
-        checkState(node.getStatus() != RaftNodeStatus.TERMINATED, "MicroRaft gave up on group %s", log.groupId());
+        failures.guard(work);
+        failures.guard(() -> checkState(node.getStatus() != RaftNodeStatus.TERMINATED, "MicroRaft gave up"));
+        Throwable failure = failures.first();
+        if (failure != null) {
+            throw surroundings.environment().halt("the consensus of group " + log.groupId() + " failed", failure);
+        }
         log.commit(node.state().commitIndex());
         if (leadership != null && !leadership.holds()) {
             endLeadership();
@@ -270,7 +287,7 @@ public final class Consensus {
     private final class Wiring implements RaftNodeExecutor, Transport {
         @Override
         public void execute(Runnable task) {
-            task.run();
+            failures.guard(task);
         }
 
         @Override
@@ -289,6 +306,10 @@ public final class Consensus {
 
         @Override
         public void send(RaftEndpoint target, RaftMessage message) {
+            failures.guard(() -> translate(target, message));
+        }
+
+        private void translate(RaftEndpoint target, RaftMessage message) {
             switch (message) {
                 case AppendEntriesRequest append ->
                     currentLeadership()

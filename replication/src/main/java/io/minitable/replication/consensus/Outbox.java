@@ -8,11 +8,14 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the messages of all groups into one batch for each peer and each turn of the loop. */
@@ -25,11 +28,24 @@ public final class Outbox {
     private final Map<String, Long> occupants = new HashMap<>();
     private final Map<Long, Batch> batches = new LinkedHashMap<>();
     private final Queue<Runnable> lastWords = new ArrayDeque<>();
+    private final Set<Long> addressed = new HashSet<>();
+    private final Rounds rounds;
     private boolean scheduled;
 
     public Outbox(Environment environment, Method<GroupBatch, Empty> method) {
         this.environment = environment;
         this.method = method;
+        this.rounds = new Rounds(environment.random().nextLong());
+    }
+
+    public Rounds rounds() {
+        return rounds;
+    }
+
+    /** Drops what has not been sent, and goes on as another run of the process. */
+    public void beginAgain() {
+        batches.clear();
+        rounds.beginRun(environment.random().nextLong());
     }
 
     /** Notes where a node is now. Members name the address that it had when they were chosen. */
@@ -43,9 +59,18 @@ public final class Outbox {
         return occupants.getOrDefault(current(node).getAddress(), node.getId()) != node.getId();
     }
 
-    /** Tells a node who is at this address. */
+    /** Tells a node who is at this address, and how far this process has seen it. */
     public void introduce(NodeRef target) {
         transmit(new Batch(target));
+    }
+
+    /** Introduces this node to those of the targets that it has sent nothing since the last call. */
+    public void greetNeglected(Collection<NodeRef> targets) {
+        targets.stream()
+                .filter(target -> !addressed.contains(target.getId()))
+                .map(this::current)
+                .forEach(this::introduce);
+        addressed.clear();
     }
 
     public NodeRef current(NodeRef node) {
@@ -90,12 +115,13 @@ public final class Outbox {
     }
 
     private void transmit(Batch batch) {
-        GroupBatch message = GroupBatch.newBuilder()
+        GroupBatch.Builder message = GroupBatch.newBuilder()
                 .setSender(environment.self())
                 .setReceiverId(batch.target.getId())
-                .addAllMessages(batch.messages)
-                .build();
-        environment.rpc().send(batch.target.getAddress(), method, message);
+                .addAllMessages(batch.messages);
+        rounds.stamp(message);
+        addressed.add(batch.target.getId());
+        environment.rpc().send(batch.target.getAddress(), method, message.build());
     }
 
     private static final class Batch {

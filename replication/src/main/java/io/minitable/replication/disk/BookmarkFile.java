@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Optional;
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * A folder's bookmark, in a file system that lives in memory, where no backup or snapshot of a disk can put it back.
  * Other users can write there too, so only a file of the folder's owner is believed, and none is written but a new one.
  *
+ * <p>The file holds the time of its writing, which gives away a copy that was put back: the file system knows better.
+ *
  * <p>A kill leaves the file behind. It names its folder, so that any later node can remove it once that folder is gone.
  * A bookmark that is missing only makes replicas wait.
  */
@@ -34,6 +37,7 @@ final class BookmarkFile {
     private static final String PREFIX = "minitable-";
     private static final int BOOKMARK_BYTES = 2 * Long.BYTES;
     private static final int MAX_PATH_BYTES = 4096;
+    private static final long MAX_WRITE_MILLIS = 100;
 
     /** Containers may share the memory but not their folders, so a file that was written lately is never an orphan. */
     private static final Duration ORPHAN_AGE = Duration.ofMinutes(10);
@@ -42,6 +46,7 @@ final class BookmarkFile {
     private final Path folder;
     private final Path file;
     private @Nullable FileChannel channel;
+    private @Nullable Bookmark last;
     private boolean begun;
 
     BookmarkFile(Path memory, Path folder) {
@@ -51,21 +56,47 @@ final class BookmarkFile {
     }
 
     Optional<Bookmark> read() throws IOException {
-        return contentOf(file).map(bytes -> new Bookmark(bytes.getLong(), bytes.getLong()));
+        Optional<ByteBuffer> content = contentOf(file);
+        if (content.isEmpty()) {
+            return Optional.empty();
+        }
+        ByteBuffer bytes = content.get();
+        long changedMillis = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
+        long writtenMillis = bytes.getLong(bytes.limit() - Long.BYTES);
+        return Math.abs(changedMillis - writtenMillis) > MAX_WRITE_MILLIS
+                ? Optional.empty()
+                : Optional.of(new Bookmark(bytes.getLong(), bytes.getLong()));
     }
 
     /** Only the first write may fail quietly. A later failure would leave a bookmark that is behind the log. */
     synchronized void write(Bookmark bookmark) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(BOOKMARK_BYTES)
-                .putLong(bookmark.run())
-                .putLong(bookmark.position())
-                .flip();
+        last = bookmark;
         if (!begun) {
             begun = true;
-            begin(bytes);
+            begin(bookmark);
         } else if (channel != null) {
-            channel.write(bytes, 0);
+            channel.write(content(bookmark), 0);
         }
+    }
+
+    /** Makes the file again if it was removed, as systemd's {@code RemoveIPC} does. Says whether there is one. */
+    synchronized boolean keep() throws IOException {
+        if (channel != null && last != null && Files.notExists(file, NOFOLLOW_LINKS)) {
+            LOGGER.warn("Something has removed {}, which is made again", file);
+            delete();
+            begin(last);
+        }
+        return channel != null;
+    }
+
+    private ByteBuffer content(Bookmark bookmark) {
+        byte[] name = folderName();
+        return ByteBuffer.allocate(BOOKMARK_BYTES + name.length + Long.BYTES)
+                .putLong(bookmark.run())
+                .putLong(bookmark.position())
+                .put(name)
+                .putLong(System.currentTimeMillis())
+                .flip();
     }
 
     synchronized void delete() throws IOException {
@@ -77,14 +108,14 @@ final class BookmarkFile {
         }
     }
 
-    private void begin(ByteBuffer bytes) throws IOException {
+    private void begin(Bookmark bookmark) throws IOException {
         try {
             Files.deleteIfExists(file);
             channel = FileChannel.open(
                     file,
                     Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            channel.write(new ByteBuffer[] {bytes, ByteBuffer.wrap(folderName())});
+            channel.write(content(bookmark));
             removeOrphans();
         } catch (IOException | UnsupportedOperationException refused) {
             LOGGER.info("Cannot write {}, so a kill will count as a loss of power: {}", file, refused.toString());
@@ -101,8 +132,9 @@ final class BookmarkFile {
     private void removeIfOrphan(Path other) {
         try {
             boolean folderIsGone = contentOf(other)
-                    .map(bytes ->
-                            Path.of(UTF_8.decode(bytes.position(BOOKMARK_BYTES)).toString()))
+                    .map(bytes -> Path.of(
+                            UTF_8.decode(bytes.limit(bytes.limit() - Long.BYTES).position(BOOKMARK_BYTES))
+                                    .toString()))
                     .filter(Files::notExists)
                     .isPresent();
             if (folderIsGone
@@ -125,7 +157,7 @@ final class BookmarkFile {
             return Optional.empty();
         }
         return Optional.of(ByteBuffer.wrap(Files.readAllBytes(candidate)))
-                .filter(bytes -> bytes.remaining() > BOOKMARK_BYTES);
+                .filter(bytes -> bytes.remaining() > BOOKMARK_BYTES + Long.BYTES);
     }
 
     private byte[] folderName() {

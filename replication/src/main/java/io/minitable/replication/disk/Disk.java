@@ -36,11 +36,17 @@ public interface Disk extends AutoCloseable {
     /** Deletes a file, durably, if it exists. */
     void delete(String name);
 
+    /** Keeps bytes and a note on them for the operator, durably and apart from the files. Says whether the name is new. */
+    boolean putAside(String name, ByteBuffer bytes, String note);
+
     /** Leaves a bookmark in the machine's memory, if it has a place for one. It is no part of the folder or its copies. */
     void setBookmark(Bookmark bookmark);
 
     /** The last bookmark. It outlives a process that is killed, but not the machine's power. */
     Optional<Bookmark> bookmark();
+
+    /** Leaves the last bookmark again if something has removed it. Says whether there is one. */
+    boolean keepBookmark();
 
     /** Frees the bookmark's memory, once the log has ended. */
     void removeBookmark();

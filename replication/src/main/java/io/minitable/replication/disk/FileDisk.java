@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 
 /** A real folder. */
 public final class FileDisk implements Disk {
+    private static final String ASIDE = "aside";
     private static final String UNFINISHED = ".unfinished";
 
     private final Path folder;
@@ -41,7 +43,8 @@ public final class FileDisk implements Disk {
     public List<String> list() {
         return call(() -> {
             try (Stream<Path> files = Files.list(folder)) {
-                return files.map(file -> file.getFileName().toString())
+                return files.filter(Files::isRegularFile)
+                        .map(file -> file.getFileName().toString())
                         .filter(name -> !name.endsWith(UNFINISHED))
                         .sorted()
                         .toList();
@@ -122,6 +125,23 @@ public final class FileDisk implements Disk {
             Files.deleteIfExists(folder.resolve(name));
             syncFolder(folder);
         });
+    }
+
+    @Override
+    public boolean putAside(String name, ByteBuffer bytes, String note) {
+        try (FileDisk aside = new FileDisk(folder.resolve(ASIDE))) {
+            if (aside.list().contains(name)) {
+                return false;
+            }
+            aside.replace(name + ".txt", StandardCharsets.UTF_8.encode(note + "\n"));
+            aside.replace(name, bytes);
+            return true;
+        }
+    }
+
+    @Override
+    public boolean keepBookmark() {
+        return call(bookmarkFile::keep);
     }
 
     @Override

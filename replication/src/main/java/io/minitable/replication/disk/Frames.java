@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 
 /** Messages on a disk, each after its length and a checksum that covers both. A salt in the checksum tells the frames of one use of a file from those of another. */
 public final class Frames {
-    private static final int HEADER_BYTES = 8;
+    public static final int HEADER_BYTES = 8;
 
     private Frames() {}
 
@@ -37,9 +37,16 @@ public final class Frames {
 
     /** The message in the frame at an offset of a buffer that has an array, or empty if no whole frame is there. */
     public static <M> Optional<M> get(ByteBuffer buffer, int start, Parser<M> parser, int salt) {
-        int room = buffer.limit() - start - HEADER_BYTES;
-        int length = room < 0 ? 0 : buffer.getInt(start + 4);
-        if (length <= 0 || length > room || buffer.getInt(start) != (checksum(buffer, start, length) ^ salt)) {
+        int length = length(buffer, start);
+        return length > 0 && buffer.getInt(start) == (checksum(buffer, start, length) ^ salt)
+                ? getUnchecked(buffer, start, parser)
+                : Optional.empty();
+    }
+
+    /** Like {@link #get}, but without a look at the checksum. */
+    public static <M> Optional<M> getUnchecked(ByteBuffer buffer, int start, Parser<M> parser) {
+        int length = length(buffer, start);
+        if (length == 0) {
             return Optional.empty();
         }
         try {
@@ -54,6 +61,11 @@ public final class Frames {
         return start + HEADER_BYTES > buffer.limit()
                 ? Long.MAX_VALUE
                 : start + HEADER_BYTES + Integer.toUnsignedLong(buffer.getInt(start + 4));
+    }
+
+    /** The length of the frame's message, or 0 if the buffer cannot hold what it claims. */
+    private static int length(ByteBuffer buffer, int start) {
+        return end(buffer, start) > buffer.limit() ? 0 : buffer.getInt(start + 4);
     }
 
     private static int checksum(ByteBuffer buffer, int start, int length) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A disk for simulations: it loses what was not synced, can be copied, and can be damaged. */
 public final class MemoryDisk implements Disk {
     private final Map<String, Content> files = new TreeMap<>();
+    private final Map<String, ByteString> aside = new TreeMap<>();
     private long freeBytes = Long.MAX_VALUE;
     private @Nullable Bookmark bookmark;
 
@@ -40,6 +41,7 @@ public final class MemoryDisk implements Disk {
             copy.replace(name, ByteBuffer.wrap(file.bytes, 0, file.size));
             copy.file(name).unsynced.addAll(file.unsynced);
         });
+        copy.aside.putAll(aside);
         return copy;
     }
 
@@ -113,6 +115,21 @@ public final class MemoryDisk implements Disk {
     @Override
     public synchronized void delete(String name) {
         files.remove(name);
+    }
+
+    @Override
+    public synchronized boolean putAside(String name, ByteBuffer bytes, String note) {
+        return aside.putIfAbsent(name, ByteString.copyFrom(bytes)) == null;
+    }
+
+    /** What was put aside, by name. */
+    public synchronized Map<String, ByteString> aside() {
+        return Map.copyOf(aside);
+    }
+
+    @Override
+    public synchronized boolean keepBookmark() {
+        return bookmark != null;
     }
 
     @Override

@@ -44,6 +44,9 @@ final class Admission {
 
     /** Takes a report that answers an inquiry of this life. */
     void hear(long nodeId, int term, GroupMessage.Report report) {
+        if (report.getDamaged()) {
+            return;
+        }
         LogEnd end = new LogEnd(report.getLastTerm(), report.getLastIndex());
         Word earlier = words.get(nodeId);
         LogEnd bar = earlier == null || earlier.bar().isAfter(end) ? end : earlier.bar();
@@ -62,7 +65,9 @@ final class Admission {
     Optional<Event> excuse() {
         List<NodeRef> missing = unheard();
         long selfId = surroundings.selfId();
-        if (missing.isEmpty() || !bothSets().stream().allMatch(members -> Members.isMember(members, selfId))) {
+        if (missing.isEmpty()
+                || log.damage().exists()
+                || !bothSets().stream().allMatch(members -> Members.isMember(members, selfId))) {
             return Optional.empty();
         } else if (firstLife.getAsBoolean() && Members.isVoter(log.committedMembers(), selfId)) {
             return Optional.of(Event.JOINED_AS_NEW);
@@ -87,7 +92,10 @@ final class Admission {
 
     private boolean isHeard(NodeRef member) {
         Word word = words.get(member.getId());
-        return word != null && !word.bar().isAfter(log.end()) && lives.isWitnessedBy(member.getId());
+        return word != null
+                && !log.damage().includesCommitted()
+                && !word.bar().isAfter(log.end())
+                && lives.isWitnessedBy(member.getId());
     }
 
     private boolean isLearnerBesideThree(GroupMembers members) {

@@ -43,9 +43,9 @@ final class CatchUp<R> {
     private final GroupLog log;
     private final Surroundings surroundings;
     private final Ticker ticker;
-    private final long nonce;
-    private final Lives lives;
-    private final Admission admission;
+    private long nonce;
+    private Lives lives;
+    private Admission admission;
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
 
     private GroupMembers newestMembers = GroupMembers.getDefaultInstance();
@@ -78,6 +78,15 @@ final class CatchUp<R> {
         this.nextInquiryTick = log.isBlank() ? ticker.now() + 2 : 0;
     }
 
+    /** Begins a new life, which trusts no earlier report. */
+    void beginAgain() {
+        nonce = surroundings.environment().random().nextLong();
+        lives = new Lives(log, surroundings, nonce, false);
+        admission = new Admission(surroundings, log, lives, replica::isFirstLife);
+        peers.clear();
+        inquireSoon();
+    }
+
     /**
      * Answers an inquiry. A node that does not know the group does so too, from a blank log.
      *
@@ -97,6 +106,7 @@ final class CatchUp<R> {
                         .setLastTerm(log.end().term())
                         .setLastIndex(log.lastIndex())
                         .setCommitIndex(log.commitIndex())
+                        .setDamaged(log.damage().exists())
                         .setMembers(log.committedMembers())
                         .addAllLives(log.lives().getOthersList()))
                 .build();
@@ -111,6 +121,9 @@ final class CatchUp<R> {
                 .setLeading(leading)
                 .addLives(lives.own());
         report(surroundings, log, asker, inquiry, standing);
+        if (log.isBlank() && contact == null) {
+            contact = asker;
+        }
     }
 
     Lives lives() {
@@ -176,12 +189,24 @@ final class CatchUp<R> {
             inquire();
         }
         if (!replica.hasJoined() && ticker.since(ledTick) % COMPLAINT_TICKS == COMPLAINT_TICKS / 4) {
+            complain();
+        }
+        step();
+    }
+
+    private void complain() {
+        if (log.damage().exists()) {
+            LOGGER.error(
+                    "the log of group {} has lost entries after {}, and no replica has given them; it needs a sound one on {}",
+                    log.groupId(),
+                    log.lastIndex(),
+                    Members.names(waitingFor()));
+        } else {
             LOGGER.warn(
                     "group {} may not vote here until it has caught up with {}",
                     log.groupId(),
                     Members.names(waitingFor()));
         }
-        step();
     }
 
     void receive(NodeRef sender, GroupMessage message) {
@@ -232,6 +257,16 @@ final class CatchUp<R> {
 
     private void step() {
         if (!replica.isOpen() || fetching || isTransferring()) {
+            return;
+        }
+        fetching = log.damage().splice(() -> {
+            fetching = false;
+            replica.onProgress();
+            if (!surroundings.sharedLog().isBacklogged()) {
+                step();
+            }
+        });
+        if (fetching) {
             return;
         }
         if (!replica.hasJoined() && mayJoin()) {

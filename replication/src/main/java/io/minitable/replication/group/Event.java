@@ -10,6 +10,8 @@ enum Event {
     JOINED_AS_LEARNER,
     /** Joined without a member whose disk was emptied, since its own is shown to be no old copy. */
     JOINED_AS_VOUCHED_FOR,
+    /** The process learned that it was restored with its memory. */
+    REWOUND,
     MEMBERS_CHANGED,
     REMOVED,
     FORCED,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
@@ -64,10 +65,14 @@ public final class Host<R> implements ReplicationHost<R> {
 
     private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
     private final Sources sources;
+    private final Peers peers;
     private final Trimmer<R> trimmer;
+    private final Restater restater = new Restater(replicas);
     private final Duration tickInterval;
     private long firstNewGroupId = Long.MAX_VALUE;
     private int incomingSnapshots;
+
+    private long damagedReplicas;
     private boolean closed;
 
     private Host(Environment environment, String name, LogRecovery recovery, StateStore<R> store) {
@@ -83,6 +88,7 @@ public final class Host<R> implements ReplicationHost<R> {
         this.store = store;
         this.logs = recovery.logs();
         this.flusher = new Flusher<>(environment, store, replicas.values());
+        this.peers = new Peers(surroundings, replicas.values(), this::rewind);
         this.sources = new Sources(surroundings, replicas::get);
         this.trimmer = new Trimmer<>(
                 surroundings, flusher, logs.values(), replicas::get, () -> count(Event.ENTRIES_RELOCATED));
@@ -99,6 +105,10 @@ public final class Host<R> implements ReplicationHost<R> {
                             .tags("host", name, "event", event.name().toLowerCase(Locale.ROOT))
                             .register(environment.meters()));
         }
+        Gauge.builder("minitable.replication.damaged.replicas", () -> damagedReplicas)
+                .description("Replicas whose log lacks entries that it had")
+                .tag("host", name)
+                .register(environment.meters());
         Gauge.builder("minitable.replication.replicas", replicas::size)
                 .description("Replicas on this node")
                 .tag("host", name)
@@ -109,16 +119,19 @@ public final class Host<R> implements ReplicationHost<R> {
     public static <R> Host<R> start(Environment environment, String name, Disk disk, StateStore<R> store) {
         LogRecovery recovery = LogRecovery.run(environment, name, disk);
         Host<R> host = new Host<>(environment, name, recovery, store);
-        host.restoreReplicas(recovery.damaged());
+        host.restoreReplicas(name);
         environment.rpc().receive(host.methods.batch(), host::receive);
         environment.rpc().serve(host.methods.fetchEntries(), host.sources::fetchEntries);
         environment.rpc().serve(host.methods.snapshot(), host.sources::snapshot);
         return host;
     }
 
-    private void restoreReplicas(boolean logDamaged) {
+    private void restoreReplicas(String name) {
         Map<Long, StateMachine<R>> machines = new TreeMap<>(store.load());
         for (GroupLog log : logs.values()) {
+            if (log.damage().exists()) {
+                log.restate();
+            }
             if (log.isBlank()) {
                 remnants.add(log.groupId());
             } else {
@@ -129,9 +142,16 @@ public final class Host<R> implements ReplicationHost<R> {
             if (wasRemoved(groupId)) {
                 store.destroy(groupId);
             } else {
-                replica(groupId).restore(machine, logDamaged);
+                replica(groupId).restore(machine);
             }
         });
+        for (Replica<R> replica : replicas.values()) {
+            if (replica.log().damage().exists() && replica.isAlone()) {
+                throw SqlState.DATA_CORRUPTED.error(
+                        "the " + name + " log fails its checksum, and group " + replica.id() + " has no other replica",
+                        "Restore the data folder from a backup.");
+            }
+        }
         // The caller has to get its host before any machine is called.
         surroundings
                 .environment()
@@ -283,6 +303,7 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     private void bury(GroupLog log, GroupMembers members) {
+        log.damage().clear();
         log.reset(GroupPosition.newBuilder().setMembers(members).build());
         keepRemnant(log);
     }
@@ -308,7 +329,7 @@ public final class Host<R> implements ReplicationHost<R> {
         }
         surroundings.outbox().heardFrom(batch.getSender());
         try {
-            for (GroupMessage message : batch.getMessagesList()) {
+            for (GroupMessage message : peers.admit(batch)) {
                 receive(batch.getSender(), message);
             }
         } catch (RuntimeException | AssertionError broken) {
@@ -316,10 +337,20 @@ public final class Host<R> implements ReplicationHost<R> {
         }
     }
 
+    private void rewind(String witness) {
+        LOGGER.error(
+                "{} has seen this process at a later time, so it was restored with its memory. Its replicas rejoin",
+                witness);
+        count(Event.REWOUND);
+        firstNewGroupId = Long.MAX_VALUE;
+        surroundings.outbox().beginAgain();
+        List.copyOf(replicas.values()).forEach(Replica::rewind);
+    }
+
     private void receive(NodeRef sender, GroupMessage message) {
         long groupId = message.getGroupId();
         Replica<R> replica = replicas.get(groupId);
-        if (replica == null && isInvitation(message)) {
+        if (replica == null && (isInvitation(message) || isDamagedRemnant(groupId))) {
             replica = replica(groupId);
         }
         if (replica != null) {
@@ -342,6 +373,11 @@ public final class Host<R> implements ReplicationHost<R> {
                         || message.getMembersIndex() > log.committedMembers().getIndex());
     }
 
+    /** Its reports count for nothing, so it has to fetch what it lost. */
+    private boolean isDamagedRemnant(long groupId) {
+        return remnants.contains(groupId) && log(groupId).damage().exists();
+    }
+
     private void tick() {
         if (closed) {
             return;
@@ -349,11 +385,15 @@ public final class Host<R> implements ReplicationHost<R> {
         surroundings.environment().loop().schedule(tickInterval, this::tick);
         surroundings.ticker().advance();
         List.copyOf(replicas.values()).forEach(Replica::tick);
+        peers.tick();
         boolean chores = surroundings.ticker().now() % CHORE_TICKS == 0;
         trimmer.tick(chores);
         if (chores) {
             sources.closeIdle();
-            surroundings.sharedLog().measureFreeSpace();
+            surroundings.sharedLog().checkDisk();
+            restater.restateSome();
+            damagedReplicas =
+                    logs.values().stream().filter(log -> log.damage().exists()).count();
         }
     }
 }

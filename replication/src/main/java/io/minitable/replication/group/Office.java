@@ -61,11 +61,7 @@ final class Office<R> {
                     SqlState.OVERLOADED.error("the replicas are not keeping up with the writes", "Retry shortly."));
         }
         CompletableFuture<R> result = applier.resultAt(log.lastIndex() + 1);
-        try {
-            consensus.propose(command);
-        } catch (RuntimeException broken) {
-            throw surroundings.environment().halt("group " + log.groupId() + " failed to append", broken);
-        }
+        consensus.propose(command);
         return result;
     }
 

@@ -34,7 +34,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private final Applier<R> applier;
     private final Seat<R> seat;
     private final CatchUp<R> catchUp;
-    private final boolean beganBlank;
+    private boolean beganBlank;
 
     private @Nullable CompletableFuture<Void> forcing;
     private @Nullable View announced;
@@ -50,7 +50,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         this.host = host;
         this.surroundings = host.surroundings;
         this.log = log;
-        this.beganBlank = log.isBlank() && !log.isTombstone();
+        this.beganBlank = log.isBlank() && !log.isTombstone() && !log.damage().exists();
         this.applier = new Applier<>(surroundings.environment(), log, this::onProgress);
         this.seat = new Seat<>(host, log, applier, this);
         this.catchUp = new CatchUp<>(host, this, log);
@@ -98,6 +98,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
                 log.lastIndex(),
                 appliedIndex(),
                 applier.hasState(),
+                log.damage().exists(),
                 hasJoined() ? List.of() : catchUp.waitingFor(),
                 caughtUp);
     }
@@ -228,11 +229,11 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     }
 
     /** Takes a machine that survived a restart. */
-    void restore(StateMachine<R> machine, boolean logDamaged) {
+    void restore(StateMachine<R> machine) {
         long appliedIndex = machine.appliedIndex();
-        if (logDamaged && appliedIndex > log.commitIndex() && !log.isBlank()) {
-            // What the machine applied may have replaced these entries, in the part of the log that is lost.
-            log.reset(log.positionAt(log.commitIndex()));
+        if (log.damage().exists()) {
+            // What the machine applied may have replaced the log's last entries, so it proves nothing about them.
+            log.damage().skipApplied(appliedIndex);
         } else if (appliedIndex <= log.lastIndex()) {
             log.commit(appliedIndex);
         }
@@ -319,6 +320,25 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         }
     }
 
+    /** Goes back to where a start leaves it, because the process was restored with its memory and may have lived on. */
+    void rewind() {
+        beganBlank = false;
+        if (forcing == null && !isAlone()) {
+            seat.leave();
+            newAfterIndex = Long.MAX_VALUE;
+            if (!log.isBlank()) {
+                log.damage().markRewound();
+            }
+            catchUp.beginAgain();
+            onProgress();
+        }
+    }
+
+    /** Whether the group has no other member. */
+    boolean isAlone() {
+        return Members.all(log.effectiveMembers()).size() == 1;
+    }
+
     /** Ends all activity, for good. */
     void stop() {
         stopped = true;
@@ -342,8 +362,8 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     private void found(StateMachine<R> machine, boolean firstLife, boolean eager) {
         checkState(applier.machine() == null, "group %s already has a machine", id());
-        boolean untouched = log.isBlank() && !log.isTombstone();
-        restore(machine, false);
+        boolean untouched = log.isBlank() && !log.isTombstone() && !log.damage().exists();
+        restore(machine);
         if (firstLife && untouched) {
             catchUp.lives().becomeFirst();
             join(eager);
@@ -354,6 +374,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     private void join(boolean eager) {
         newAfterIndex = log.lastIndex();
+        log.damage().clear();
         catchUp.lives().open();
         takeSeat(eager);
     }

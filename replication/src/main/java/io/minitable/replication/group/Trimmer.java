@@ -7,9 +7,13 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the shared log within its bounds, without dropping an entry that a machine has not flushed. */
 final class Trimmer<R> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Trimmer.class);
+
     private final Surroundings surroundings;
     private final Flusher<R> flusher;
     private final Collection<GroupLog> logs;
@@ -51,6 +55,10 @@ final class Trimmer<R> {
         int needed = cut;
         for (GroupLog log : logs) {
             if (log.firstSegment() < cut) {
+                if (shared.segmentCount() > shared.limits().maxSegments()
+                        && log.damage().dropFragments()) {
+                    LOGGER.error("the log is full, so group {} gives up the entries after its damage", log.groupId());
+                }
                 trim(log, cut, pressed ? Long.MAX_VALUE : claims.getOrDefault(log.groupId(), Long.MAX_VALUE), pressed);
                 needed = Math.min(needed, log.firstSegment());
             }

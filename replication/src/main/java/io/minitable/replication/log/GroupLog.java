@@ -24,6 +24,7 @@ public final class GroupLog {
     private final List<Entry> entries = new ArrayList<>();
     private final List<GroupMembers> memberChanges = new ArrayList<>();
 
+    private final Damage damage;
     private int term;
     private long votedFor;
     private GroupPosition base = GroupPosition.getDefaultInstance();
@@ -39,10 +40,15 @@ public final class GroupLog {
     public GroupLog(SharedLog shared, long groupId) {
         this.shared = shared;
         this.groupId = groupId;
+        this.damage = new Damage(shared, this);
     }
 
     public long groupId() {
         return groupId;
+    }
+
+    public Damage damage() {
+        return damage;
     }
 
     public int term() {
@@ -178,7 +184,7 @@ public final class GroupLog {
             // A leader appends a change of members only after the one before has committed.
             commit(effectiveMembers().getIndex());
         }
-        add(write(content, record().setEntry(content)));
+        add(write(content, record(content).setEntry(content)));
     }
 
     public void truncateFrom(long index) {
@@ -268,8 +274,8 @@ public final class GroupLog {
         if (statePosition == 0) {
             return Integer.MAX_VALUE;
         }
-        return Segments.segment(
-                entries.isEmpty() ? statePosition : Math.min(statePosition, entries.getFirst().position));
+        long first = Math.min(statePosition, damage.firstPosition());
+        return Segments.segment(entries.isEmpty() ? first : Math.min(first, entries.getFirst().position));
     }
 
     /** Moves the base up to a committed index, and the stored state out of the segments before one. */
@@ -292,19 +298,35 @@ public final class GroupLog {
         read(baseIndex() + 1, lastIndex(), Long.MAX_VALUE, contents -> {
             if (entries.equals(before)) {
                 truncateFrom(baseIndex() + 1);
-                contents.forEach(content -> add(write(content, record().setCopy(content))));
+                contents.forEach(content -> add(write(content, record(content).setCopy(content))));
                 writeState(true);
             }
             done.run();
         });
     }
 
-    void restore(GroupState state, long position, List<Entry> stored, long storedCommitIndex) {
-        term = state.getTerm();
-        votedFor = state.getVotedFor();
-        base = state.getBase();
+    /** Whether entries of any group have been written since the state, so that a hole among them would hide this log's end. */
+    public boolean isStateOld() {
+        return shared.hasEntryAfter(statePosition);
+    }
+
+    /** Stores the state again. */
+    public void restate() {
+        writeState(false);
+    }
+
+    void restore(GroupState state, long position, int storedTerm, Fragment stored) {
+        term = storedTerm;
+        votedFor = storedTerm == state.getTerm() ? state.getVotedFor() : 0;
         lives = state.getLives();
         statePosition = position;
+        restartAt(state.getBase(), stored.entries, stored.commitIndex);
+    }
+
+    /** Takes entries that are on the disk already, in place of its own. */
+    void restartAt(GroupPosition newBase, List<Entry> stored, long storedCommitIndex) {
+        truncateFrom(baseIndex() + 1);
+        base = newBase;
         stored.forEach(this::add);
         evictedIndex = lastIndex();
         commit(Math.max(storedCommitIndex, baseIndex()));
@@ -334,9 +356,21 @@ public final class GroupLog {
                 .setVotedFor(votedFor)
                 .setBase(base)
                 .setLives(lives)
+                .setEnd(end().stored())
+                .setCommitted(positionAt(commitIndex))
                 .setReplacesEntries(replacesEntries);
+        if (committedMembers().equals(base.getMembers())) {
+            state.getCommittedBuilder().clearMembers();
+        }
+        damage.store(state);
         statePosition = shared.append(record().setState(state)).position();
         lastPosition = statePosition;
+    }
+
+    private GroupLogRecord.Builder record(GroupEntry next) {
+        int previousTerm = termAt(lastIndex());
+        return record().setPreviousTerm(previousTerm == next.getTerm() ? 0 : previousTerm)
+                .setTerm(term == next.getTerm() ? 0 : term);
     }
 
     private GroupLogRecord.Builder record() {

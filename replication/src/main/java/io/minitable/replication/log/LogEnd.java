@@ -1,7 +1,22 @@
 package io.minitable.replication.log;
 
+import io.minitable.protocol.GroupLogEnd;
+
 /** The last entry of a log. Of two logs, the one with the greater end is the more complete. */
 public record LogEnd(int term, long index) implements Comparable<LogEnd> {
+    /** After every real end. */
+    static final LogEnd UNKNOWN = new LogEnd(Integer.MAX_VALUE, Long.MAX_VALUE);
+
+    static final LogEnd NONE = new LogEnd(0, 0);
+
+    static LogEnd of(GroupLogEnd stored) {
+        return new LogEnd(stored.getTerm(), stored.getIndex());
+    }
+
+    GroupLogEnd stored() {
+        return GroupLogEnd.newBuilder().setTerm(term).setIndex(index).build();
+    }
+
     @Override
     public int compareTo(LogEnd other) {
         return term != other.term ? Integer.compare(term, other.term) : Long.compare(index, other.index);

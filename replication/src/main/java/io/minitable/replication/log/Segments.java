@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 
 /**
  * The segment files. A trimmed one is used again, because a sync that allocates no blocks and changes no size costs half
@@ -85,7 +84,8 @@ final class Segments {
             String name = name(segment(start));
             ByteBuffer bytes = disk.read(name, offset(start), (int) (last.position - start) + last.sizeBytes);
             for (Entry entry : entries.subList(from, to)) {
-                GroupLogRecord record = record(bytes, (int) (entry.position - start), segment(start))
+                GroupLogRecord record = Frames.get(
+                                bytes, (int) (entry.position - start), GroupLogRecord.parser(), segment(start))
                         .orElseThrow(() -> SqlState.DATA_CORRUPTED.error(name + " fails its checksum"));
                 contents.add(record.hasCopy() ? record.getCopy() : record.getEntry());
             }
@@ -93,19 +93,24 @@ final class Segments {
         return contents;
     }
 
-    /** Visits a segment's records up to the first that is not whole. */
-    Scan scan(int segment, Visitor visitor) {
-        String name = name(segment);
-        ByteBuffer bytes = disk.read(name, 0, Math.toIntExact(disk.size(name)));
-        int offset = HEADER_BYTES;
-        Optional<GroupLogRecord> record = hasHeader(name, bytes) ? record(bytes, offset, segment) : Optional.empty();
-        while (record.isPresent() && !record.get().hasEndOfSegment()) {
-            int end = (int) Frames.end(bytes, offset);
-            visitor.visit(record.get(), position(segment, offset), end - offset);
-            offset = end;
-            record = record(bytes, offset, segment);
-        }
-        return new Scan(offset, record.isPresent(), record.isEmpty() && hasLaterWrite(bytes, offset, segment));
+    /** Visits a segment's good records, and the holes between them. */
+    SegmentScan scan(int segment, boolean last, SegmentScan.Visitor visitor) {
+        ByteBuffer bytes = content(segment);
+        SegmentScan scan = new SegmentScan(segment, bytes, visitor);
+        scan.run(hasHeader(name(segment), bytes), last);
+        return scan;
+    }
+
+    /** Keeps a copy of a damaged segment for good. Says whether that damage is new. */
+    boolean copyAside(int segment, int damagedOffset) {
+        return disk.putAside(
+                name(segment) + "-at-" + damagedOffset,
+                content(segment),
+                "A file of the replication log that failed its checksum at byte " + damagedOffset + ".");
+    }
+
+    private ByteBuffer content(int segment) {
+        return disk.read(name(segment), 0, Math.toIntExact(disk.size(name(segment))));
     }
 
     /** Drops all after a segment's whole records, and syncs those: a killed process may have left them in the cache. */
@@ -118,7 +123,7 @@ final class Segments {
         }
     }
 
-    void delete(int segment) {
+    private void delete(int segment) {
         disk.delete(name(segment));
     }
 
@@ -132,13 +137,17 @@ final class Segments {
         }
     }
 
-    /** The numbers may start again after damage, and a spare's old records would then pass for new ones. */
+    /** The number of a torn segment is used again, and a spare's old records would then pass for new ones. */
     void deleteSpares() {
         disk.list().stream().filter(name -> name.startsWith(SPARE_PREFIX)).forEach(disk::delete);
     }
 
     void setBookmark(long run, long position) {
         disk.setBookmark(new Bookmark(run, position));
+    }
+
+    boolean keepBookmark() {
+        return disk.keepBookmark();
     }
 
     void removeBookmark() {
@@ -163,39 +172,8 @@ final class Segments {
         return true;
     }
 
-    /** Looks for good records near a bad one, and where its length points, and follows them. */
-    private static boolean hasLaterWrite(ByteBuffer bytes, int badOffset, int segment) {
-        IntStream near = IntStream.range(badOffset, Math.min(bytes.limit(), badOffset + (1 << 16)));
-        int offset = IntStream.concat(IntStream.of((int) Math.min(Frames.end(bytes, badOffset), bytes.limit())), near)
-                .filter(start -> record(bytes, start, segment).isPresent())
-                .findFirst()
-                .orElse(bytes.limit());
-        Optional<GroupLogRecord> record = record(bytes, offset, segment);
-        while (record.isPresent() && !record.get().getBeginsWrite()) {
-            offset = (int) Frames.end(bytes, offset);
-            record = record(bytes, offset, segment);
-        }
-        return record.isPresent();
-    }
-
-    private static Optional<GroupLogRecord> record(ByteBuffer bytes, int offset, int segment) {
-        return Frames.get(bytes, offset, GroupLogRecord.parser(), segment);
-    }
-
     private static String name(int segment) {
         String digits = Integer.toString(segment);
         return PREFIX + "0".repeat(10 - digits.length()) + digits;
-    }
-
-    /**
-     * How a segment ends.
-     *
-     * @param whole whether the records reach the one that ends the segment
-     * @param damaged whether a later write follows a bad record, which is then not merely torn
-     */
-    record Scan(int endOffset, boolean whole, boolean damaged) {}
-
-    interface Visitor {
-        void visit(GroupLogRecord record, long position, int sizeBytes);
     }
 }

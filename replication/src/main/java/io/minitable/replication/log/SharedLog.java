@@ -43,6 +43,8 @@ public final class SharedLog {
     private int firstSegment;
     private long nextPosition;
     private long syncedPosition;
+    private long lastEntryPosition;
+    private boolean bookmarked;
     private int recordsInSegment;
     private boolean writing;
     private boolean closed;
@@ -66,6 +68,7 @@ public final class SharedLog {
                 .description("Writes of the shared log, each with its sync")
                 .tag("host", name)
                 .register(environment.meters());
+        gauge(name, "bookmarked", "Whether a kill would leave a bookmark", () -> bookmarked ? 1 : 0);
         gauge(name, "segments", "Files in the shared log", this::segmentCount);
         gauge(name, "unsynced.bytes", "Records that wait for the disk", () -> unsyncedBytes);
         gauge(name, "cached.bytes", "Commands that are kept on the heap", () -> cachedBytes);
@@ -122,9 +125,10 @@ public final class SharedLog {
         return writing && environment.loop().nanoTime() - writingSinceNanos > STALL.toNanos();
     }
 
-    /** Measures the free space again, in the background. */
-    public void measureFreeSpace() {
+    /** Looks again at the free space and the bookmark, in the background. */
+    public void checkDisk() {
         haltOnFailure(reader.call(segments::freeBytes).thenAccept(this::noteFreeSpace));
+        haltOnFailure(reader.call(segments::keepBookmark).thenAccept(kept -> bookmarked = kept));
     }
 
     private void noteFreeSpace(long bytes) {
@@ -180,7 +184,12 @@ public final class SharedLog {
         } else if (record.hasEntry()) {
             pace.markBusy();
         }
+        lastEntryPosition = record.hasEntry() ? nextPosition : lastEntryPosition;
         return add(record);
+    }
+
+    boolean hasEntryAfter(long position) {
+        return lastEntryPosition > position;
     }
 
     private Place add(GroupLogRecord.Builder builder) {

@@ -25,7 +25,8 @@ class BookmarkFileTest {
 
     @Test
     void aStartRemovesOnlyBookmarksThatAreOldAndWhoseFolderIsGone() throws IOException {
-        BookmarkFile killed = start("killed");
+        start("killed");
+        Path killedFile = files().getFirst();
         BookmarkFile orphan = start("orphan");
         Path stranger = Files.writeString(memory.resolve("minitable-stranger"), "\0".repeat(40));
         for (Path file : files()) {
@@ -40,10 +41,36 @@ class BookmarkFileTest {
         Files.createDirectory(data.resolve("orphan"));
         Files.createDirectory(data.resolve("unseen"));
         assertThat(orphan.read()).isEmpty();
-        for (BookmarkFile kept : List.of(killed, inAnotherContainer, later)) {
+        assertThat(files()).contains(killedFile);
+        for (BookmarkFile kept : List.of(inAnotherContainer, later)) {
             assertThat(kept.read()).contains(BOOKMARK);
         }
         assertThat(files()).hasSize(4).contains(stranger);
+    }
+
+    @Test
+    void aRemovedBookmarkIsMadeAgain() throws IOException {
+        BookmarkFile file = start("node");
+        Files.delete(files().getFirst());
+
+        assertThat(file.keep()).isTrue();
+        assertThat(file.read()).contains(BOOKMARK);
+        file.write(new Bookmark(1, 20));
+        assertThat(file.read()).contains(new Bookmark(1, 20));
+    }
+
+    @Test
+    void aCopyThatIsPutBackLaterIsNotBelieved() throws IOException {
+        BookmarkFile file = start("node");
+        Path path = files().getFirst();
+        byte[] copy = Files.readAllBytes(path);
+        file.write(new Bookmark(1, 20));
+        long laterMillis = Files.getLastModifiedTime(path).toMillis() + 200;
+        while (Files.getLastModifiedTime(path).toMillis() < laterMillis) {
+            Files.write(path, copy);
+        }
+
+        assertThat(file.read()).isEmpty();
     }
 
     private BookmarkFile start(String name) throws IOException {

@@ -5,6 +5,7 @@ import io.minitable.protocol.ReplicaCondition;
 import io.minitable.protocol.TabletReplicaReport;
 import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletServerReport;
+import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
@@ -132,10 +133,13 @@ public final class Reporter {
                     .build();
         }
         report.setTableId(replica.tableId()).setVersion(replica.descriptor().getVersion());
-        List<NodeRef> waitingFor = group.status().waitingFor();
+        ReplicaStatus status = group.status();
+        List<NodeRef> waitingFor = status.waitingFor();
         if (!waitingFor.isEmpty()) {
             report.setCondition(ReplicaCondition.REPLICA_REJOINING)
-                    .setDetail("restarted, and waits to hear from "
+                    .setDetail((status.damaged()
+                                    ? "has lost entries of its log, and needs a sound copy from "
+                                    : "restarted, and waits to hear from ")
                             + waitingFor.stream().map(NodeRef::getName).collect(Collectors.joining(", ")));
         } else if (isLongLeaderless(group)) {
             report.setCondition(ReplicaCondition.REPLICA_LEADERLESS).setDetail("knows no leader");

@@ -1,0 +1,166 @@
+package io.minitable.replication.log;
+
+import io.minitable.protocol.GroupEntry;
+import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.GroupPosition;
+import io.minitable.protocol.GroupState;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a group's log is known to have lost, and the good entries beyond the loss. The log itself is always one without
+ * gaps, which others may copy. Until it reaches the lost end again, its end is not all that the replica has promised.
+ */
+public final class Damage {
+    private static final int SPLICE_BYTES = 512 << 10;
+
+    private final SharedLog shared;
+    private final GroupLog log;
+    private final List<Fragment> fragments = new ArrayList<>();
+    private LogEnd lostEnd = LogEnd.NONE;
+    private long lostCommitIndex;
+
+    /** The latest committed point that recovery read, which may lie beyond the log's end. */
+    private GroupPosition committed = GroupPosition.getDefaultInstance();
+
+    Damage(SharedLog shared, GroupLog log) {
+        this.shared = shared;
+        this.log = log;
+    }
+
+    /** Whether the log lacks entries that it had, or may. */
+    public boolean exists() {
+        return lostEnd.isAfter(log.end());
+    }
+
+    /** Whether some of what it lacks is known to have been committed, so that it may never go on without. */
+    public boolean includesCommitted() {
+        return exists() && lostCommitIndex > log.lastIndex();
+    }
+
+    /** Notes that the process has gone back in time. What it appended since may differ from what others have from it. */
+    public void markRewound() {
+        lostEnd = LogEnd.UNKNOWN;
+        log.truncateFrom(log.commitIndex() + 1);
+        log.restate();
+    }
+
+    /** Ends the damage, because nothing that is still missing can have been committed. The next state stores that. */
+    public void clear() {
+        lostEnd = LogEnd.NONE;
+        lostCommitIndex = 0;
+        fragments.clear();
+    }
+
+    /** Gives up the entries beyond the holes, so that their segments can go. Says whether there were any. */
+    public boolean dropFragments() {
+        return fragments.removeIf(_ -> true);
+    }
+
+    /** Starts the log after a hole whose entries the state machine has applied and stored. */
+    public void skipApplied(long appliedIndex) {
+        lostCommitIndex = Math.max(lostCommitIndex, appliedIndex);
+        LogEnd known = new LogEnd(committed.getTerm(), committed.getIndex());
+        for (Fragment fragment : fragments.reversed()) {
+            long commitIndex = Math.max(fragment.commitIndex, fragment.has(known) ? known.index() : 0);
+            long index = Math.min(appliedIndex, Math.min(commitIndex, fragment.lastIndex()));
+            if (index > Math.max(fragment.previous.index(), log.commitIndex())
+                    && known.index() >= fragment.previous.index()
+                    && committed.getMembers().getIndex() <= index) {
+                GroupPosition base = GroupPosition.newBuilder()
+                        .setIndex(index)
+                        .setTerm(fragment.at(index).term())
+                        .setMembers(membersAt(fragment, index))
+                        .build();
+                log.restartAt(base, fragment.after(index), commitIndex);
+                log.restate();
+                break;
+            }
+        }
+        if (exists() && known.index() > log.commitIndex() && known.index() <= appliedIndex) {
+            log.reset(committed);
+        }
+    }
+
+    private GroupMembers membersAt(Fragment fragment, long index) {
+        GroupMembers members = committed.getMembers();
+        for (Entry entry : fragment.entries) {
+            GroupMembers changed = entry.members();
+            members = changed != null && entry.index() <= index ? changed : members;
+        }
+        return members;
+    }
+
+    /**
+     * Begins to append some entries from beyond a hole that has been filled, if there are any, and says so.
+     *
+     * @param done runs afterwards, whether or not the log could still take them
+     */
+    public boolean splice(Runnable done) {
+        if (!exists()) {
+            fragments.clear();
+        }
+        for (Fragment fragment : fragments) {
+            if (log.isBlank() || !fragment.end().isAfter(log.end())) {
+                continue;
+            }
+            long lowest = Math.max(fragment.previous.index(), log.commitIndex());
+            for (long index = Math.min(log.lastIndex(), fragment.lastIndex() - 1); index >= lowest; index--) {
+                if (log.matches(index, fragment.at(index).term())) {
+                    splice(fragment, index, done);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void splice(Fragment fragment, long afterIndex, Runnable done) {
+        List<Entry> part = new ArrayList<>();
+        long bytes = 0;
+        for (Entry entry : fragment.after(afterIndex)) {
+            if (bytes >= SPLICE_BYTES) {
+                break;
+            }
+            part.add(entry);
+            bytes += entry.sizeBytes;
+        }
+        LogEnd before = log.end();
+        shared.read(part, contents -> {
+            if (fragments.contains(fragment) && log.end().equals(before) && log.commitIndex() <= afterIndex) {
+                for (GroupEntry content : contents) {
+                    log.append(content);
+                }
+                log.commit(fragment.commitIndex);
+            }
+            done.run();
+        });
+    }
+
+    void restore(LogEnd storedEnd, List<Fragment> apart, GroupState state) {
+        if (storedEnd.isAfter(log.end())) {
+            lostEnd = storedEnd;
+            committed = state.hasCommitted() && !state.getCommitted().hasMembers()
+                    ? state.getCommitted().toBuilder()
+                            .setMembers(state.getBase().getMembers())
+                            .build()
+                    : state.getCommitted();
+            lostCommitIndex = Math.max(committed.getIndex(), state.getLostCommitIndex());
+            apart.forEach(fragment -> lostCommitIndex = Math.max(lostCommitIndex, fragment.commitIndex));
+            apart.stream().filter(fragment -> !fragment.entries.isEmpty()).forEach(fragments::add);
+        }
+    }
+
+    void store(GroupState.Builder state) {
+        if (exists()) {
+            state.setLostEnd(lostEnd.stored()).setLostCommitIndex(lostCommitIndex);
+        }
+    }
+
+    /** The position of the oldest record that the fragments need. */
+    long firstPosition() {
+        return fragments.isEmpty() || !exists()
+                ? Long.MAX_VALUE
+                : fragments.getFirst().entries.getFirst().position;
+    }
+}

@@ -1,0 +1,59 @@
+package io.minitable.replication.log;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Entries that followed each other in a group's log. Like an append, they continue any log that has the entry before them. */
+final class Fragment {
+    final List<Entry> entries = new ArrayList<>();
+    LogEnd previous;
+    long commitIndex;
+
+    /** Whether the first entry is known to have followed the base, whose term a record of format 1 does not give. */
+    final boolean followsBase;
+
+    Fragment(LogEnd previous, boolean followsBase) {
+        this.previous = previous;
+        this.followsBase = followsBase;
+    }
+
+    long lastIndex() {
+        return previous.index() + entries.size();
+    }
+
+    LogEnd end() {
+        return at(lastIndex());
+    }
+
+    boolean reaches(long index) {
+        return index >= previous.index() && index <= lastIndex();
+    }
+
+    LogEnd at(long index) {
+        return index == previous.index()
+                ? previous
+                : new LogEnd(entries.get(countThrough(index) - 1).term(), index);
+    }
+
+    boolean has(LogEnd entry) {
+        return reaches(entry.index()) && at(entry.index()).equals(entry);
+    }
+
+    /** A view of the entries after an index that the fragment reaches. */
+    List<Entry> after(long index) {
+        return entries.subList(countThrough(index), entries.size());
+    }
+
+    void dropThrough(long index) {
+        long last = Math.min(index, lastIndex());
+        if (last > previous.index()) {
+            LogEnd newPrevious = at(last);
+            entries.subList(0, countThrough(last)).clear();
+            previous = newPrevious;
+        }
+    }
+
+    private int countThrough(long index) {
+        return Math.toIntExact(index - previous.index());
+    }
+}

@@ -1,0 +1,147 @@
+package io.minitable.replication.log;
+
+import com.google.common.collect.Comparators;
+import io.minitable.protocol.GroupEntry;
+import io.minitable.protocol.GroupLogRecord;
+import io.minitable.protocol.GroupPosition;
+import io.minitable.protocol.GroupState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's records, as recovery reads them. A hole may have held any of them, so the entries on its two sides are
+ * separate fragments, and only a record after it tells where the log ended.
+ */
+final class Replay {
+    private final List<Fragment> fragments = new ArrayList<>();
+    private GroupState state = GroupState.getDefaultInstance();
+    private long statePosition;
+    private int term;
+    private LogEnd end = LogEnd.NONE;
+    private int holes;
+
+    /** The fragment that the next entry continues, unless the log may have changed unseen. */
+    private @Nullable Fragment open;
+
+    private @Nullable Fragment copies;
+
+    /** Notes how many holes the shared log has had so far. */
+    void pass(int holesSoFar) {
+        if (holesSoFar > holes) {
+            holes = holesSoFar;
+            end = LogEnd.UNKNOWN;
+            open = null;
+            keepCopies();
+        }
+    }
+
+    void add(GroupLogRecord record, long position, int sizeBytes) {
+        if (record.hasCopy()) {
+            copies = extend(copies, record, record.getCopy(), position, sizeBytes);
+            return;
+        }
+        if (record.hasEntry()) {
+            GroupEntry entry = record.getEntry();
+            Fragment extended = extend(open, record, entry, position, sizeBytes);
+            if (!extended.equals(open)) {
+                fragments.add(extended);
+            }
+            open = extended;
+            end = extended.end();
+            term = Math.max(term, Math.max(entry.getTerm(), record.getTerm()));
+        } else {
+            add(record.getState(), position);
+        }
+        if (open != null) {
+            open.commitIndex = record.getCommitIndex();
+        }
+        copies = null;
+    }
+
+    private void add(GroupState newState, long position) {
+        state = newState;
+        statePosition = position;
+        term = Math.max(term, state.getTerm());
+        if (state.getReplacesEntries()) {
+            if (open != null && !state.hasLostEnd()) {
+                fragments.clear();
+            }
+            open = copies == null ? new Fragment(base(), true) : copies;
+            fragments.add(open);
+            end = open.end();
+        }
+        if (open != null) {
+            open.dropThrough(base().index());
+        }
+        end = state.hasEnd() ? LogEnd.of(state.getEnd()) : end;
+        if (state.hasLostEnd()) {
+            open = null;
+        }
+    }
+
+    private void keepCopies() {
+        if (copies != null) {
+            fragments.add(copies);
+            copies = null;
+        }
+    }
+
+    private Fragment extend(
+            @Nullable Fragment fragment, GroupLogRecord record, GroupEntry entry, long position, int sizeBytes) {
+        long previousIndex = entry.getIndex() - 1;
+        int previousTerm = record.getPreviousTerm() == 0 ? entry.getTerm() : record.getPreviousTerm();
+        Fragment extended = fragment != null && fragment.reaches(previousIndex)
+                ? fragment
+                : new Fragment(new LogEnd(previousTerm, previousIndex), holes == 0);
+        extended.after(previousIndex).clear();
+        extended.entries.add(new Entry(entry, position, sizeBytes));
+        return extended;
+    }
+
+    /** Joins the fragments in the order in which they were written, and leaves to the log those that do not fit. */
+    GroupLog finish(GroupLog log) {
+        Fragment whole = new Fragment(base(), true);
+        List<Fragment> apart = new ArrayList<>();
+        for (Fragment fragment : fragments) {
+            fragment.dropThrough(base().index());
+            if (base().index() == 0 || !join(whole, fragment)) {
+                apart.add(fragment);
+            }
+        }
+        if (whole.has(end)) {
+            whole.after(end.index()).clear();
+        }
+        GroupPosition committed = state.getCommitted();
+        if (whole.has(new LogEnd(committed.getTerm(), committed.getIndex()))) {
+            whole.commitIndex = Math.max(whole.commitIndex, committed.getIndex());
+        }
+        log.restore(state, statePosition, term, whole);
+        LogEnd lostEnd = Comparators.max(end, LogEnd.of(state.getLostEnd()));
+        // A node that never had entries of the group, or has left it, has promised nothing.
+        if (!log.isBlank() || state.hasLostEnd() || apart.stream().anyMatch(this::isAfterRemoval)) {
+            log.damage().restore(lostEnd, apart, state);
+        }
+        return log;
+    }
+
+    private boolean isAfterRemoval(Fragment fragment) {
+        return !fragment.entries.isEmpty() && fragment.entries.getLast().position > statePosition;
+    }
+
+    private boolean join(Fragment whole, Fragment next) {
+        if (!whole.has(next.end())) {
+            if (!whole.has(next.previous) && !(next.followsBase && next.previous.index() == base().index())) {
+                return false;
+            }
+            whole.after(next.previous.index()).clear();
+            whole.entries.addAll(next.entries);
+        }
+        whole.commitIndex = Math.max(whole.commitIndex, Math.min(next.commitIndex, next.lastIndex()));
+        return true;
+    }
+
+    private LogEnd base() {
+        return new LogEnd(state.getBase().getTerm(), state.getBase().getIndex());
+    }
+}

@@ -1,0 +1,163 @@
+package io.minitable.replication;
+
+import static io.minitable.replication.TestGroups.GROUP;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.minitable.simulation.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage on several disks at once. {@link History} fails a test in which an applied write is replaced. */
+class DamagedLogsTest {
+    private static final long QUIET = 2;
+
+    private final TestGroups groups = new TestGroups(2, 3, Map.of("replication.segment_bytes", "16kb"));
+    private final World world = groups.world;
+    private final TestNode first = groups.nodes.get(0);
+    private final TestNode second = groups.nodes.get(1);
+    private final TestNode third = groups.nodes.get(2);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneGoodCopyOfEachEntryIsEnough(boolean stoppedCleanly) {
+        long index = writeAndSettle(3);
+        groups.nodes.forEach(stoppedCleanly ? TestNode::stopCleanly : TestNode::crash);
+        damage(first, 100, 101, 250);
+        damage(second, 101, 102, 150);
+        damage(third, 100, 102, 250);
+        groups.nodes.forEach(TestNode::start);
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+        groups.awaitSettled(GROUP);
+        assertThat(groups.nodes).allMatch(node -> !node.disk.aside().isEmpty());
+    }
+
+    @Test
+    void anEntryWithNoGoodCopyStopsTheGroupThroughRestartsAndNoOther() {
+        groups.found(QUIET, 3);
+        long quietIndex = groups.write(QUIET, 1);
+        writeAndSettle(3);
+        groups.nodes.forEach(TestNode::crash);
+        groups.nodes.forEach(node -> damage(node, 100));
+        for (int start = 0; start < 3; start++) {
+            groups.nodes.forEach(TestNode::restart);
+            world.runFor(Duration.ofSeconds(10));
+            assertThat(groups.leader(GROUP)).isEmpty();
+            assertThat(groups.nodes).allMatch(node -> node.group(GROUP).status().damaged());
+            assertThat(groups.write(QUIET, 1)).isGreaterThan(quietIndex);
+        }
+        assertThat(first.process
+                        .meters()
+                        .get("minitable.replication.damaged.replicas")
+                        .gauge()
+                        .value())
+                .isEqualTo(1);
+        assertThat(first.disk.aside()).hasSize(1);
+    }
+
+    @Test
+    void goodEntriesAfterAHoleOutlastRestartsUntilItIsFilled() {
+        long index = writeAndSettle(3);
+        groups.nodes.forEach(TestNode::crash);
+        damage(first, 100);
+        damage(second, 100, 200);
+        damage(third, 200);
+        for (int start = 0; start < 3; start++) {
+            List.of(first, second).forEach(TestNode::restart);
+            world.runFor(Duration.ofSeconds(3));
+        }
+        third.start();
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anEntryThatEveryStoreHasFlushedNeedsNoCopy(int voters) {
+        writeAndSettle(voters);
+        List<TestNode> members = groups.nodes.subList(0, voters);
+        members.forEach(node -> world.await(node.store.flush()));
+        long index = groups.write(GROUP, 20);
+        members.forEach(TestNode::crash);
+        members.forEach(node -> damage(node, 100));
+        members.forEach(TestNode::start);
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+
+        members.forEach(TestNode::restart);
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index + 2);
+    }
+
+    @Test
+    void aShortLogIsNoWordForAnOldDisk() {
+        groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        TestNode.Backup backup = second.backUp();
+        third.crash();
+        groups.write(GROUP, 300);
+        first.crash();
+        damage(first, 100);
+        first.start();
+        second.restore(backup);
+        third.start();
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(groups.leader(GROUP)).isEmpty();
+    }
+
+    @Test
+    void theBookmarkTellsDamageInTheLastWriteFromATornOne() {
+        groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        third.crash();
+        groups.write(GROUP, 1);
+        for (TestNode node : List.of(first, second)) {
+            node.kill();
+            damage(node, 0);
+        }
+        groups.nodes.forEach(TestNode::start);
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(groups.leader(GROUP)).isEmpty();
+    }
+
+    @Test
+    void aCorruptLogWithNoOtherCopyStopsTheNode() {
+        writeAndSettle(1);
+        first.crash();
+        damage(first, 100);
+
+        assertThatThrownBy(first::start).hasMessageContaining("fails its checksum");
+    }
+
+    private long writeAndSettle(int voters) {
+        groups.found(GROUP, voters);
+        long index = groups.write(GROUP, 300);
+        groups.awaitSettled(GROUP);
+        world.runFor(Duration.ofSeconds(2));
+        return index;
+    }
+
+    private static void damage(TestNode node, int... writes) {
+        for (int write : writes) {
+            String command = "write " + write;
+            int flipped = 0;
+            for (String name : node.disk.list()) {
+                String content = ISO_8859_1
+                        .decode(node.disk.read(name, 0, (int) node.disk.size(name)))
+                        .toString();
+                int offset = content.indexOf((char) command.length() + command);
+                if (offset >= 0) {
+                    node.disk.corrupt(name, offset + 1);
+                    flipped++;
+                }
+            }
+            assertThat(flipped).isEqualTo(1);
+        }
+    }
+}
