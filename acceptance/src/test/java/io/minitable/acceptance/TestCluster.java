@@ -179,6 +179,16 @@ public final class TestCluster implements AutoCloseable {
         Folders.delete(node.dataDir());
     }
 
+    /** The sum of the node's metrics whose names start so, or 0 if it does not answer. */
+    public static double metric(LocalNode node, String prefix) {
+        return node.fetch("/metrics")
+                .orElse("")
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
     public static void copyTree(Path from, Path to) throws IOException {
         try (Stream<Path> files = Files.walk(from)) {
             for (Path file : files.toList()) {

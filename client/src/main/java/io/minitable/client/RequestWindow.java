@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -43,16 +44,24 @@ final class RequestWindow {
         final long sequence;
         final List<PendingWrite> writes;
         final Order order;
+        final long fingerprint;
 
         /** Completes once all the requests before this one have finished. */
         final CompletableFuture<Void> oldest = new CompletableFuture<>();
 
         private boolean finished;
 
-        private Request(long sequence, List<PendingWrite> writes, Order order) {
+        private Request(long sequence, List<PendingWrite> writes, Order order, long fingerprint) {
+            this.fingerprint = fingerprint;
             this.order = order;
             this.sequence = sequence;
             this.writes = writes;
+        }
+
+        /** Whether a later request writes one of this one's keys. */
+        boolean isFollowed() {
+            return writes.stream()
+                    .anyMatch(pending -> Objects.requireNonNull(latest.get(pending.write.key())).sequence != sequence);
         }
 
         /** No request with a lower sequence number will be sent again. */
@@ -70,7 +79,7 @@ final class RequestWindow {
     }
 
     /** Gives each write its position, and the write that it follows. */
-    Request open(long sequence, List<PendingWrite> writes, Order order) {
+    Request open(long sequence, List<PendingWrite> writes, Order order, long fingerprint) {
         int position = 0;
         for (PendingWrite pending : writes) {
             pending.position = position++;
@@ -81,7 +90,7 @@ final class RequestWindow {
             }
             bytes += pending.write.bytes();
         }
-        Request request = new Request(sequence, writes, order);
+        Request request = new Request(sequence, writes, order, fingerprint);
         requests.addLast(request);
         Futures.complete(requests.getFirst().oldest);
         return request;

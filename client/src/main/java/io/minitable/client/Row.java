@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a row, as read from the source. */
 public record Row(TableSchema schema, Key key, ByteString value, long commitTimestamp) {
-    static Row of(TableSchema schema, StoredRow row) {
+    public static Row of(TableSchema schema, StoredRow row) {
         return new Row(schema, Key.from(row.getKey()), row.getValue(), row.getCommitTimestamp());
     }
 

@@ -189,6 +189,11 @@ public final class Table {
         return session.knownLeader(keys);
     }
 
+    /** The range, cut where the client believes that tablets meet, in key order. It asks nobody, and may be wrong. */
+    public CompletableFuture<List<KeyRange>> knownPieces(KeyRange keys) {
+        return session.knownPieces(keys);
+    }
+
     /** The tablets that hold the range, in key order, as the controllers know them now. */
     public CompletableFuture<List<TabletRoute>> tablets(KeyRange keys) {
         return session.tablets(keys);

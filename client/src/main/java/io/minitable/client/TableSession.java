@@ -11,6 +11,7 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,14 @@ final class TableSession {
                 () -> Optional.ofNullable(routes.find(keys.start()))
                         .filter(_ -> routes.isWithinOneTablet(keys))
                         .map(route -> route.target().getAddress()),
+                environment.loop());
+    }
+
+    CompletableFuture<List<KeyRange>> knownPieces(KeyRange keys) {
+        return CompletableFuture.supplyAsync(
+                () -> routes.pieces(keys).stream()
+                        .sorted(Comparator.comparing(KeyRange::start))
+                        .toList(),
                 environment.loop());
     }
 

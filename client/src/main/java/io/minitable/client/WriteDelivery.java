@@ -35,7 +35,11 @@ final class WriteDelivery {
      * @param firstSent the timestamp by which tablets judge whether they would remember an earlier attempt
      * @param inDoubt whether an earlier attempt may have been applied, or may yet be
      */
-    private record Part(List<PendingWrite> writes, long firstSent, boolean inDoubt, Attempts attempts) {
+    private record Part(List<PendingWrite> writes, long clientId, long firstSent, boolean inDoubt, Attempts attempts) {
+        Part with(List<PendingWrite> some, Attempts theirs) {
+            return new Part(some, clientId, firstSent, inDoubt, theirs);
+        }
+
         Key firstKey() {
             return writes.getFirst().write.key();
         }
@@ -52,7 +56,7 @@ final class WriteDelivery {
     }
 
     void start() {
-        route(new Part(request.writes, writer.recentTimestamp(), false, newAttempts()));
+        route(new Part(request.writes, writer.id(), writer.recentTimestamp(), false, newAttempts()));
     }
 
     private Attempts newAttempts() {
@@ -77,14 +81,14 @@ final class WriteDelivery {
             }
             byTablet.computeIfAbsent(route, _ -> new ArrayList<>()).add(write);
         }
-        byTablet.forEach((route, writes) -> send(
-                route, byTablet.size() == 1 ? part : new Part(writes, part.firstSent, part.inDoubt, newAttempts())));
+        byTablet.forEach(
+                (route, writes) -> send(route, byTablet.size() == 1 ? part : part.with(writes, newAttempts())));
     }
 
     /** Keeps the order of writes whose tablet has split: those from {@code cut} on wait for the ones before them. */
     private void routeInTurn(Part part, int cut) {
         List<PendingWrite> writes = part.writes;
-        Part rest = new Part(writes.subList(cut, writes.size()), part.firstSent, part.inDoubt, newAttempts());
+        Part rest = part.with(writes.subList(cut, writes.size()), newAttempts());
         writes.get(cut - 1).result.whenComplete((result, failure) -> {
             if (failure != null) {
                 fail(rest, MinitableException.from(failure));
@@ -95,14 +99,15 @@ final class WriteDelivery {
                 route(rest);
             }
         });
-        route(new Part(writes.subList(0, cut), part.firstSent, part.inDoubt, part.attempts));
+        route(part.with(writes.subList(0, cut), part.attempts));
     }
 
     private void send(Routes.Route route, Part part) {
         WriteRequest.Builder attempt = WriteRequest.newBuilder()
                 .setTableId(routes.tableId())
                 .setTabletId(route.tablet().getTabletId())
-                .setClientId(writer.id())
+                .setClientId(part.clientId)
+                .setFingerprint(request.fingerprint)
                 .setSequence(request.sequence)
                 .setFinishedBelow(request.finishedBelow())
                 .setAfterTimestamp(writer.latestTimestamp())
@@ -121,7 +126,11 @@ final class WriteDelivery {
                         routes.missed(route, node, Redirect.getDefaultInstance(), error);
                         retry(
                                 new Part(
-                                        part.writes, part.firstSent, part.inDoubt || leavesDoubt(error), part.attempts),
+                                        part.writes,
+                                        part.clientId,
+                                        part.firstSent,
+                                        part.inDoubt || leavesDoubt(error),
+                                        part.attempts),
                                 error);
                     } else if (response.hasRedirect()) {
                         MinitableException error = Attempts.redirected(response.getRedirect());
@@ -129,6 +138,8 @@ final class WriteDelivery {
                         retry(part, error);
                     } else if (response.hasTooOldAt()) {
                         restamp(part, response.getTooOldAt());
+                    } else if (response.getSequenceTaken()) {
+                        changeId(part);
                     } else if (response.getTooEarly()) {
                         request.oldest.thenRun(() -> route(part));
                     } else {
@@ -150,7 +161,24 @@ final class WriteDelivery {
         if (part.inDoubt && part.firstSent != 0) {
             fail(part, tooOld);
         } else {
-            retry(new Part(part.writes, writer.recentTimestamp(), false, part.attempts), tooOld);
+            retry(new Part(part.writes, part.clientId, writer.recentTimestamp(), false, part.attempts), tooOld);
+        }
+    }
+
+    /**
+     * This process was restored with its memory, and its other life went on under the same id. The writes go again under a
+     * new one, unless the tablet may have let a later write to their keys pass them, or they may have been applied.
+     */
+    private void changeId(Part part) {
+        writer.abandon(part.clientId);
+        String cause =
+                "the tablet has seen this client's sequence number before, as after a restore from a memory snapshot";
+        if ((part.inDoubt && part.firstSent != 0) || request.isFollowed()) {
+            fail(part, SqlState.SERIALIZATION_FAILURE.error(cause, "Nothing was written. Try again."));
+        } else {
+            retry(
+                    new Part(part.writes, writer.id(), part.firstSent, false, part.attempts),
+                    SqlState.UNAVAILABLE.error(cause));
         }
     }
 

@@ -97,7 +97,7 @@ final class WriteQueues {
             if (batch.isEmpty()) {
                 return;
             }
-            RequestWindow.Request request = window.open(writer.nextSequence(), batch, order);
+            RequestWindow.Request request = window.open(writer.nextSequence(), batch, order, writer.fingerprint(batch));
             Runnable stopTimer = turns.timeRequest();
             new WriteDelivery(environment, routes, writer, request, () -> {
                         stopTimer.run();

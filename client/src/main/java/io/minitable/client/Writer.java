@@ -1,6 +1,9 @@
 package io.minitable.client;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.minitable.rpc.Environment;
+import java.util.List;
 
 /** Who a client is to the tablets: its id, its sequence of requests, and the latest time that it has seen. */
 final class Writer {
@@ -22,6 +25,28 @@ final class Writer {
             id = environment.random().nextLong();
         }
         return id;
+    }
+
+    /** Takes a new id for the requests to come, unless it has since it had this one. */
+    void abandon(long usedId) {
+        if (id == usedId) {
+            // A restored process repeats its random numbers too, but not at the same nanosecond.
+            id = environment.random().nextLong() ^ environment.loop().nanoTime();
+        }
+    }
+
+    /** The time is in it because a restored client may well repeat the very mutations, after others have undone them. */
+    long fingerprint(List<PendingWrite> writes) {
+        HashStream64 hash =
+                Hashing.xxh3_64().hashStream().putLong(environment.loop().nanoTime());
+        for (PendingWrite pending : writes) {
+            Write write = pending.write;
+            hash.putInt(write.kind().getNumber())
+                    .putLong(write.ifCommitTimestamp())
+                    .putByteArray(write.key().bytes())
+                    .putByteArray(write.value().toByteArray());
+        }
+        return hash.getAsLong();
     }
 
     long nextSequence() {

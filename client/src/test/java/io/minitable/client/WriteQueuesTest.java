@@ -6,6 +6,7 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -125,6 +126,32 @@ class WriteQueuesTest {
                 .isEqualTo(arrivals.get(1).request.getSequence());
         commit(2);
         assertThat(second).isCompleted();
+    }
+
+    @Test
+    void aWriteWhoseSequenceNumberIsTakenGoesAgainUnderANewId() {
+        CompletableFuture<WriteResult> result = write("a1");
+        answer(0, WriteResponse.newBuilder().setSequenceTaken(true));
+        commit(1);
+        var _ = write("a1");
+
+        assertThat(result.resultNow().applied()).isTrue();
+        assertThat(arrivals.get(1).request.getClientId())
+                .isNotEqualTo(arrivals.get(0).request.getClientId())
+                .isEqualTo(arrivals.get(2).request.getClientId());
+        assertThat(arrivals.get(1).request.getFingerprint())
+                .isEqualTo(arrivals.get(0).request.getFingerprint())
+                .isNotEqualTo(arrivals.get(2).request.getFingerprint());
+    }
+
+    @Test
+    void suchAWriteIsRefusedIfALaterOneToItsKeyMayHavePassedIt() {
+        CompletableFuture<WriteResult> first = write("a1");
+        var _ = write("a1");
+        answer(0, WriteResponse.newBuilder().setSequenceTaken(true));
+
+        assertThat(arrivals).hasSize(2);
+        assertThat(MinitableException.from(first.exceptionNow()).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     }
 
     @Test

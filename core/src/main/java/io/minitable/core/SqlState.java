@@ -16,6 +16,7 @@ public record SqlState(String code) {
     public static final SqlState NOT_NULL_VIOLATION = new SqlState("23502");
     public static final SqlState UNIQUE_VIOLATION = new SqlState("23505");
     public static final SqlState INVALID_AUTHORIZATION = new SqlState("28000");
+    public static final SqlState SERIALIZATION_FAILURE = new SqlState("40001");
     public static final SqlState OUTCOME_UNKNOWN = new SqlState("40003");
     public static final SqlState INSUFFICIENT_PRIVILEGE = new SqlState("42501");
     public static final SqlState SYNTAX_ERROR = new SqlState("42601");

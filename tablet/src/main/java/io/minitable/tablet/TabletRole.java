@@ -21,6 +21,7 @@ import io.minitable.tablet.replica.TabletSettings;
 import io.minitable.tablet.server.AdminService;
 import io.minitable.tablet.server.CommittedTablets;
 import io.minitable.tablet.server.Loads;
+import io.minitable.tablet.server.PinService;
 import io.minitable.tablet.server.ReadService;
 import io.minitable.tablet.server.Reporter;
 import io.minitable.tablet.server.Ticker;
@@ -85,6 +86,7 @@ public final class TabletRole implements Role {
         new WriteService(environment, cluster.clock(), replicas, loads, this::isDiskFull, settings.pendingWriteBytes())
                 .serve();
         new ReadService(environment, replicas).serve();
+        new PinService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();

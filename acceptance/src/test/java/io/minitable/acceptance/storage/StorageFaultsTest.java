@@ -102,12 +102,7 @@ class StorageFaultsTest {
     }
 
     private static double metric(LocalNode node, String name) {
-        return node.fetch("/metrics")
-                .orElse("")
-                .lines()
-                .filter(line -> line.startsWith("minitable_tablet_" + name))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
+        return TestCluster.metric(node, "minitable_tablet_" + name);
     }
 
     private static void restartTabletServers(Map<String, String> settings) throws IOException {

@@ -49,6 +49,7 @@ final class Session {
                 handle(frame);
             }
         } finally {
+            transaction.abandon();
             prepared.clear();
             portals.closeAll();
         }

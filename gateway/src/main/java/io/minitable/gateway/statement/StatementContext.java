@@ -11,6 +11,7 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.execute.Notice;
 import io.minitable.sql.execute.QueryContext;
 import io.minitable.sql.execute.QueryResult;
+import io.minitable.sql.execute.ReadSettings;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Expression;
@@ -112,8 +113,16 @@ public final class StatementContext {
     }
 
     public QueryContext queryContext() {
+        return queryContext(session.settings().reads());
+    }
+
+    private QueryContext queryContext(ReadSettings reads) {
         return new QueryContext(
-                session.settings().reads(), session.transaction().pin(), session.seenWatermark(), cancellation);
+                reads,
+                session.transaction().pin(),
+                session.transaction().snapshot(),
+                session.seenWatermark(),
+                cancellation);
     }
 
     /** Starts a user's query, and passes on its notices and its watermark. */
@@ -123,13 +132,7 @@ public final class StatementContext {
 
     /** Starts a query that a statement needs for itself, and to which the session's sample does not apply. */
     public Rows compute(BoundQuery query) {
-        return open(
-                query,
-                new QueryContext(
-                        session.settings().reads().withSample(null),
-                        session.transaction().pin(),
-                        session.seenWatermark(),
-                        cancellation));
+        return open(query, queryContext(session.settings().reads().withSample(null)));
     }
 
     private Rows open(BoundQuery query, QueryContext context) {

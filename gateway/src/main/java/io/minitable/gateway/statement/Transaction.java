@@ -5,6 +5,7 @@ import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.sql.execute.WatermarkPin;
+import io.minitable.sql.fetch.BlockSnapshot;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class Transaction {
     private boolean written;
     private @Nullable Instant start;
     private @Nullable WatermarkPin pin;
+    private final BlockSnapshot snapshot = new BlockSnapshot();
 
     public Transaction(SessionSettings settings) {
         this.settings = settings;
@@ -66,10 +68,25 @@ public final class Transaction {
     /** The holder of the one watermark for all the sample reads, if the isolation level asks for that. */
     @Nullable
     WatermarkPin pin() {
-        if (pin == null && !settings.get(KnownSettings.ISOLATION).startsWith("read ")) {
+        if (pin == null && isRepeatable()) {
             pin = new WatermarkPin();
         }
         return pin;
+    }
+
+    /** The same for the source. Outside a block each statement commits by itself, and so reads by itself. */
+    @Nullable
+    BlockSnapshot snapshot() {
+        return status != Status.NO_BLOCK && isRepeatable() ? snapshot : null;
+    }
+
+    private boolean isRepeatable() {
+        return !settings.get(KnownSettings.ISOLATION).startsWith("read ");
+    }
+
+    /** For a session that ends. */
+    public void abandon() {
+        snapshot.close();
     }
 
     void requireWritable(String command) {
@@ -165,5 +182,6 @@ public final class Transaction {
         written = false;
         start = null;
         pin = null;
+        snapshot.close();
     }
 }

@@ -1,12 +1,17 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
+import io.minitable.protocol.PinLease;
+import io.minitable.protocol.PinRequest;
+import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Method;
+import java.time.Duration;
 
 /** What clients ask of a tablet's leader. */
 public final class TabletMethods {
@@ -16,6 +21,14 @@ public final class TabletMethods {
             Method.live("tablet.get", GetRequest.parser(), GetResponse.parser());
     public static final Method<ScanRequest, ScanResponse> SCAN =
             Method.bulk("tablet.scan", ScanRequest.parser(), ScanResponse.parser());
+
+    public static final Method<PinRequest, PinResponse> PIN =
+            Method.live("tablet.pin", PinRequest.parser(), PinResponse.parser());
+    public static final Method<PinLease, Empty> PIN_LEASE =
+            Method.live("tablet.pin_lease", PinLease.parser(), Empty.parser());
+
+    /** How long a replica keeps a pin that is not renewed. */
+    public static final Duration LEASE_TIME = Duration.ofSeconds(30);
 
     private TabletMethods() {}
 }

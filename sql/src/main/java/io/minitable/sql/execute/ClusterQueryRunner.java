@@ -9,7 +9,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
@@ -21,10 +20,8 @@ import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.Rounds;
 import io.minitable.sql.fetch.SampleFetcher;
 import io.minitable.sql.fetch.SampleView;
-import io.minitable.sql.fetch.ScanGuard;
-import io.minitable.sql.fetch.SourceRows;
+import io.minitable.sql.fetch.SourceReader;
 import io.minitable.sql.fetch.Spools;
-import io.minitable.sql.fetch.TabletFetcher;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
@@ -45,12 +42,10 @@ public final class ClusterQueryRunner implements QueryRunner {
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
 
     private final Cluster cluster;
-    private final MinitableClient client;
     private final Engines engines;
     private final WatermarkReader watermarks;
-    private final ScanGuard guard;
     private final SampleFetcher samples;
-    private final TabletFetcher tablets;
+    private final SourceReader source;
     /** A queue for each tenfold of the rate, so that quick queries do not wait behind slow ones. */
     private final TreeMap<Rate, SampleTurns> turnsFromRate = new TreeMap<>();
 
@@ -62,14 +57,12 @@ public final class ClusterQueryRunner implements QueryRunner {
         Settings settings = environment.settings();
         MeterRegistry meters = environment.meters();
         this.cluster = cluster;
-        this.client = client;
         this.engines = new Engines(directory, settings, meters);
         this.watermarks = new WatermarkReader(environment, cluster);
         this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
-        this.guard = ScanGuard.from(settings);
         var spools = new Spools(engines.directory(), settings, meters);
         this.samples = new SampleFetcher(environment.rpc(), spools, meters);
-        this.tablets = new TabletFetcher(environment.rpc(), spools, guard, meters);
+        this.source = new SourceReader(environment, cluster, client, spools);
         Stream.of("0.01%", "0.1%", "1%", "10%")
                 .map(Rate::parse)
                 .forEach(rate -> turnsFromRate.put(rate, new SampleTurns(rate, settings, meters)));
@@ -83,6 +76,10 @@ public final class ClusterQueryRunner implements QueryRunner {
         try {
             return open(prepare(bound, context, false), context);
         } catch (MinitableException failure) {
+            if (failure.is(SqlState.SERIALIZATION_FAILURE) && context.snapshot() == null) {
+                // The servers that held its snapshot have restarted.
+                return open(prepare(bound, context, false), context);
+            }
             if (!Numbers.isOverflow(failure)) {
                 throw failure;
             }
@@ -150,7 +147,11 @@ public final class ClusterQueryRunner implements QueryRunner {
         Plan plan = view == null
                 ? query.plan((_, _) -> false, null)
                 : query.plan(shardingOf(view.reading().catalog()), view.watermark());
-        plan.reads().forEach(read -> execution.add(read, fetch(read, view, context)));
+        ReadSettings settings = context.settings();
+        var options = new SourceReader.Options(settings.readAt(), context.snapshot(), settings.allowLargeScans());
+        try (var reading = source.new Reading(plan.reads(), options, context.cancellation())) {
+            plan.reads().forEach(read -> execution.add(read, fetch(read, view, reading, context)));
+        }
         Freshness freshness =
                 view == null ? null : Freshness.now(view, context.settings()).requireAccepted(context.settings());
         var answer = new Answer(
@@ -194,15 +195,11 @@ public final class ClusterQueryRunner implements QueryRunner {
         return (table, keys) -> SampleView.parts(catalog, table.id(), keys).size() == 1;
     }
 
-    private Feed fetch(Read read, @Nullable SampleView view, QueryContext context) {
-        boolean allowLargeScans = context.settings().allowLargeScans();
+    private Feed fetch(Read read, @Nullable SampleView view, SourceReader.Reading reading, QueryContext context) {
         return switch (read) {
             case Read.Virtual virtual -> Feed.of(virtual);
-            case Read.Rows rows ->
-                new SourceRows(rows, sourceOf(rows.table()), guard, allowLargeScans, context.cancellation());
-            case Read.Partial partial
-            when partial.rate() == null ->
-                tablets.fetch(partial, sourceOf(partial.table()), allowLargeScans, context.cancellation());
+            case Read.Rows rows -> reading.fetch(rows);
+            case Read.Partial partial when partial.rate() == null -> reading.fetch(partial);
             case Read.Partial partial -> fetchSample(partial, requireNonNull(view), context.cancellation());
         };
     }
@@ -212,15 +209,6 @@ public final class ClusterQueryRunner implements QueryRunner {
         return view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())) < twoRoundRows
                 ? samples.fetch(read, view, cancellation)
                 : Rounds.fetch(read, twoRoundRows, round -> samples.fetch(round, view, cancellation));
-    }
-
-    private io.minitable.client.Table sourceOf(Table.Stored table) {
-        return client.table(new Catalog.Table(
-                TableDescriptor.newBuilder()
-                        .setId(table.id())
-                        .setName(table.name())
-                        .build(),
-                table.schema()));
     }
 
     @Override

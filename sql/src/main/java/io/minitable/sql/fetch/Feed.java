@@ -70,6 +70,32 @@ public interface Feed extends AutoCloseable {
         };
     }
 
+    /** This feed, which lets go of the snapshot as soon as it is used up or closed. */
+    default Feed holding(Snapshot snapshot) {
+        return new Feed() {
+            private boolean isClosed;
+
+            @Override
+            public @Nullable Chunk next() {
+                Chunk chunk = isClosed ? null : Feed.this.next();
+                if (chunk == null) {
+                    close();
+                }
+                return chunk;
+            }
+
+            @Override
+            public void close() {
+                if (!isClosed) {
+                    isClosed = true;
+                    try (snapshot) {
+                        Feed.this.close();
+                    }
+                }
+            }
+        };
+    }
+
     /** This feed's chunks, and then those of one that is started only when they are used up. */
     default Feed then(Supplier<Feed> rest) {
         return new Feed() {

@@ -1,6 +1,7 @@
 package io.minitable.tablet.api;
 
 import io.minitable.core.Key;
+import io.minitable.protocol.PinRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public interface LocalTablets {
      * node does not lead such a tablet.
      */
     CompletableFuture<TabletView> linearizableView(long tableId, Key key);
+
+    /** A view of a pin on this node, leader or not. The caller closes it. Fails with 40001 if the pin is not here. */
+    TabletView pinnedView(PinRef pin);
 
     /**
      * Runs {@code listener} on the loop once a tick, as soon as the tablets led here have applied it,

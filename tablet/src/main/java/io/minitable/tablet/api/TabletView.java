@@ -1,7 +1,9 @@
 package io.minitable.tablet.api;
 
 import io.minitable.core.HashBand;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tablet's rows and change log, frozen at one timestamp. It outlives splits and moves, and is read by
@@ -13,6 +15,12 @@ public interface TabletView extends AutoCloseable {
 
     /** The tablet's range when the view was taken. */
     KeyRange range();
+
+    default @Nullable StoredRow get(Key key) {
+        try (RowCursor row = rows(KeyRange.only(key), HashBand.ALL)) {
+            return row.next();
+        }
+    }
 
     /** The rows of {@code keys} whose hash is in the band, in key order. Reads only the band's strata. */
     RowCursor rows(KeyRange keys, HashBand band);

@@ -62,7 +62,9 @@ public final class TabletQueryService {
         return host.start(
                 request.getQueryId(),
                 request.getTimeoutMillis(),
-                () -> opened().thenCompose(_ -> tablets.linearizableView(request.getTableId(), keys.start()))
+                () -> opened().thenCompose(_ -> request.hasPin()
+                                ? CompletableFuture.completedFuture(tablets.pinnedView(request.getPin()))
+                                : tablets.linearizableView(request.getTableId(), keys.start()))
                         .thenApply(view -> new TabletQuery(
                                 request.getQuery(),
                                 schema,

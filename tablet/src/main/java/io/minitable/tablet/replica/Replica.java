@@ -3,9 +3,11 @@ package io.minitable.tablet.replica;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.PinStep;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletRoute;
@@ -33,10 +35,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A tablet on this node together with its Raft group. */
 public final class Replica implements StateMachine<List<WriteResult>>, LocalTablet {
+    /** A follower that is further behind than this is replaying its log, and holds no pins. */
+    private static final long RECENT_MICROS = 3 * Micros.PER_SECOND;
+
     private final Replicas replicas;
+    private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Tablet tablet;
     private final Proposer proposer;
+    private final PinSteps pinSteps;
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
     private boolean retired;
 
@@ -48,9 +55,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             StoreKeeper keeper,
             Tablet tablet) {
         this.replicas = replicas;
+        this.clock = clock;
         this.keeper = keeper;
         this.tablet = tablet;
         this.proposer = new Proposer(environment, turns, clock, keeper, this);
+        this.pinSteps = new PinSteps(environment.loop(), proposer);
     }
 
     public Tablet tablet() {
@@ -62,6 +71,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
         proposer.write(request, result);
         return result;
+    }
+
+    /** Completes once the step is applied here. */
+    public CompletableFuture<Void> commit(PinStep step) {
+        return pinSteps.commit(step);
     }
 
     public Proposer proposer() {
@@ -145,6 +159,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             return Collections.nCopies(
                     command.getWritesCount(), Proposer.outcomeUnknown("a file of the leader is corrupt"));
         }
+        replicas.pins().follow(tablet, command, applied, command.getPinStepsCount() > 0 && isRecent(command));
         if (applied.child() != null) {
             group().split(index, applied.child().id(), replicas.add(applied.child()));
         }
@@ -152,6 +167,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             replicas.changed();
         }
         return applied.writes();
+    }
+
+    private boolean isRecent(TabletCommand command) {
+        long now = clock.lowerBoundMicros();
+        return leading() || (now != 0 && now - command.getProposedTimestamp() < RECENT_MICROS);
     }
 
     @Override

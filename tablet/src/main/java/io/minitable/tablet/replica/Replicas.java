@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.PinRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletSnapshotHeader;
@@ -18,6 +19,8 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.pin.Pins;
 import io.minitable.tablet.state.ChangeLog;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.StoredTablets;
@@ -49,6 +52,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final TransferPace pace;
     private final ProposalTurns turns;
     private final Worker sender;
+    private final Pins pins;
     private final TreeMap<Long, Replica> byId = new TreeMap<>();
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
     private final TreeMap<Long, IncomingSnapshot> incoming = new TreeMap<>();
@@ -62,6 +66,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.pace = new TransferPace(environment, keeper, settings.transferBytesPerSecond());
         this.turns = new ProposalTurns(environment.loop(), clock, settings.proposalInterval());
         this.sender = environment.newWorker("tablet-snapshot", 1);
+        this.pins = new Pins(environment);
     }
 
     /** The listener hears of every new leader, member, split and seal. It must not call back into a group. */
@@ -76,6 +81,18 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     public @Nullable Replica serving(long tabletId) {
         Replica replica = byId.get(tabletId);
         return replica != null && replica.isServing() ? replica : null;
+    }
+
+    public Pins pins() {
+        return pins;
+    }
+
+    /** As {@link Pins#view}, but never of a store in which a checksum has failed. */
+    public TabletView pinnedView(PinRef pin) {
+        if (store.isCorrupt()) {
+            pins.dropAll();
+        }
+        return pins.view(pin);
     }
 
     /** In order of id. */
@@ -213,6 +230,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
             return table.isEmpty() ? null : table;
         });
         replica.retire();
+        pins.dropOpen(replica.id());
         changed();
     }
 
@@ -253,6 +271,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         List<Replica> lost = List.copyOf(byId.values());
         lost.forEach(this::retire);
         incoming.clear();
+        pins.dropAll();
         store.reset();
         lost.forEach(replica -> host.group(replica.id()).ifPresent(ReplicatedGroup::rebuild));
     }

@@ -2,6 +2,7 @@ package io.minitable.tablet.server;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.PinRef;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablet;
@@ -40,6 +41,11 @@ public record CommittedTablets(Replicas replicas, Ticker ticker, ClusterClock cl
                     return replica.view();
                 }))
                 .orElseGet(() -> CompletableFuture.failedFuture(new NotLeaderException(null)));
+    }
+
+    @Override
+    public TabletView pinnedView(PinRef pin) {
+        return replicas.pinnedView(pin);
     }
 
     @Override

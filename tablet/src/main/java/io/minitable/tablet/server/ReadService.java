@@ -9,6 +9,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
+import io.minitable.protocol.PinRef;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
@@ -20,9 +21,10 @@ import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
-import io.minitable.tablet.state.FrozenTablet;
+import io.minitable.tablet.storage.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +32,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers clients' linearizable reads. All but the smallest run off the loop, on a frozen tablet. */
+/** Answers clients' reads, which are linearizable or of a pin. All but the smallest run off the loop, on a view. */
 public final class ReadService {
     private static final int MAX_KEYS_ON_LOOP = 8;
     private static final int PAGE_BYTES = 1 << 20;
@@ -62,13 +64,16 @@ public final class ReadService {
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(GetResponse.getDefaultInstance());
         }
+        if (request.hasPin()) {
+            return pinned(request.getPin(), Redirects.around(keys), view -> rows(keys, view::get));
+        }
         return read(
                 request.getTableId(),
                 request.getTabletId(),
                 Redirects.around(keys),
                 replica -> keys.size() <= MAX_KEYS_ON_LOOP
                         ? CompletableFuture.completedFuture(rows(keys, replica.tablet()::get))
-                        : offLoop(replica, frozen -> rows(keys, frozen::get)),
+                        : offLoop(replica::view, view -> rows(keys, view::get)),
                 redirect -> GetResponse.newBuilder().setRedirect(redirect).build());
     }
 
@@ -92,15 +97,18 @@ public final class ReadService {
     private CompletableFuture<ScanResponse> scan(ScanRequest request) {
         KeyRange keys = Messages.range(request.getKeys());
         int maxRows = request.getMaxRows() > 0 ? request.getMaxRows() : Integer.MAX_VALUE;
+        if (request.hasPin()) {
+            return pinned(request.getPin(), keys, view -> page(view, keys, maxRows));
+        }
         return read(
                 request.getTableId(),
                 request.getTabletId(),
                 KeyRange.only(keys.start()),
-                replica -> offLoop(replica, frozen -> page(frozen, keys, maxRows)),
+                replica -> offLoop(replica::view, view -> page(view, keys, maxRows)),
                 redirect -> ScanResponse.newBuilder().setRedirect(redirect).build());
     }
 
-    private static ScanResponse page(FrozenTablet tablet, KeyRange keys, int maxRows) {
+    private static ScanResponse page(TabletView tablet, KeyRange keys, int maxRows) {
         ScanResponse.Builder page = ScanResponse.newBuilder();
         long bytes = 0;
         try (RowCursor rows = tablet.rows(keys.intersection(tablet.range()).orElseThrow(), HashBand.ALL)) {
@@ -142,12 +150,25 @@ public final class ReadService {
                 });
     }
 
-    private <R> CompletableFuture<R> offLoop(Replica replica, Function<FrozenTablet, R> reader) {
+    private <R> CompletableFuture<R> pinned(PinRef pin, KeyRange needed, Function<TabletView, R> reader) {
+        return offLoop(() -> replicas.pinnedView(pin), view -> {
+            if (!view.range().encloses(needed)) {
+                throw SqlState.INVALID_PARAMETER_VALUE.error(needed + " reaches outside the pin's " + view.range());
+            }
+            try {
+                return reader.apply(view);
+            } catch (StoreException failure) {
+                throw SqlState.UNAVAILABLE.error("this replica cannot be read: " + failure.getMessage());
+            }
+        });
+    }
+
+    private <R> CompletableFuture<R> offLoop(Supplier<TabletView> viewer, Function<TabletView, R> reader) {
         if (readsOffLoop.get() >= MAX_READS_OFF_LOOP) {
             throw SqlState.OVERLOADED.error(
                     "tablet server " + environment.self().getName() + " has too many reads in hand");
         }
-        FrozenTablet frozen = replica.view();
+        TabletView frozen = viewer.get();
         readsOffLoop.incrementAndGet();
         return worker.call(() -> {
             try (frozen) {

@@ -3,7 +3,6 @@ package io.minitable.tablet.server;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.Key;
-import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
@@ -31,9 +30,6 @@ public final class WriteService {
     public static final int MAX_REQUEST_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES - (1 << 20);
 
     private static final long REQUEST_OVERHEAD_BYTES = 1024;
-
-    /** A timestamp further ahead than this was never given out, and would drag the tablet's time with it for good. */
-    private static final long MAX_LEAD_MICROS = 3600 * Micros.PER_SECOND;
 
     private final Environment environment;
     private final ClusterClock clock;
@@ -99,6 +95,8 @@ public final class WriteService {
                             .build();
                 }
                 case WriteResult.TooOld _ -> tooOld(replica);
+                case WriteResult.SequenceTaken _ ->
+                    WriteResponse.newBuilder().setSequenceTaken(true).build();
                 case WriteResult.TooEarly _ ->
                     WriteResponse.newBuilder().setTooEarly(true).build();
                 case WriteResult.Elsewhere _ -> redirect(request);
@@ -118,15 +116,7 @@ public final class WriteService {
             throw SqlState.INVALID_PARAMETER_VALUE.error("a write needs at least one mutation");
         }
         requireAtMost("a write request", request.getSerializedSize(), MAX_REQUEST_BYTES);
-        long now = clock.lowerBoundMicros();
-        long latest = Overrun.carriedBy(request);
-        if (latest > Long.MAX_VALUE / 2) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error(latest + " is not a timestamp");
-        }
-        if (now != 0 && (latest > now + MAX_LEAD_MICROS || Overrun.awaitsLeap(latest, clock))) {
-            // Worth a retry: the cluster's clock may have leapt, and this node not have heard yet.
-            throw SqlState.UNAVAILABLE.error("timestamp " + latest + " is ahead of this node's clock");
-        }
+        Overrun.requirePlausible(Overrun.carriedBy(request), clock);
         if (request.getOrder() == WriteRequest.Order.UNRECOGNIZED) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("writes in order " + request.getOrderValue() + " are not known");
         }

@@ -90,6 +90,9 @@ final class EntryWrites {
                 return new WriteResult.Committed(known);
             }
         }
+        if (retries.isSequenceTaken(write)) {
+            return new WriteResult.SequenceTaken();
+        }
         if (retries.mayHaveForgotten(write)) {
             return new WriteResult.TooOld();
         }

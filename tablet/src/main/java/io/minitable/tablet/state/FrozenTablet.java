@@ -42,6 +42,12 @@ public final class FrozenTablet implements TabletView {
         return Messages.range(record.getKeys());
     }
 
+    /** No row has changed after this timestamp. */
+    public long unchangedSince() {
+        return progress.getUnchangedSince();
+    }
+
+    @Override
     public @Nullable StoredRow get(Key key) {
         return Rows.get(snapshot, record.getTableId(), key, key.hash());
     }

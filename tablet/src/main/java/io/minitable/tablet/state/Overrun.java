@@ -1,12 +1,14 @@
 package io.minitable.tablet.state;
 
 import io.minitable.core.Micros;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.PinStep;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletCommandOrBuilder;
 import io.minitable.protocol.TabletOverrun;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.cluster.ClusterClock;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * A timestamp that the clock had not reached when it was given would pass for newer than it is. A tablet gives such ones in
@@ -22,6 +24,9 @@ public final class Overrun {
 
     /** More than the clock jumps when its leader changes, which a node may hear of a second after its clients. */
     private static final long SMALL_LEAD_MICROS = 100_000;
+
+    /** A timestamp further ahead than this was never given out, and would drag the tablet's time with it for good. */
+    private static final long MAX_LEAD_MICROS = 3600 * Micros.PER_SECOND;
 
     private Overrun() {}
 
@@ -42,13 +47,34 @@ public final class Overrun {
         return Math.max(write.getAfterTimestamp(), write.getFirstSentTimestamp());
     }
 
+    /** The highest timestamp at which the entry fixes a pin, or 0. A reader has carried it from another tablet. */
+    static long fixedBy(TabletCommandOrBuilder entry) {
+        long highest = 0;
+        for (PinStep step : entry.getPinStepsList()) {
+            highest = Math.max(highest, step.getFixAt());
+        }
+        return highest;
+    }
+
+    /** Refuses a timestamp that a client has carried here, unless the tablet may follow it. */
+    public static void requirePlausible(long carried, ClusterClock clock) {
+        if (carried > Long.MAX_VALUE / 2) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(carried + " is not a timestamp");
+        }
+        long now = clock.lowerBoundMicros();
+        if (now != 0 && (carried > now + MAX_LEAD_MICROS || awaitsLeap(carried, clock))) {
+            // Worth a retry: the cluster's clock may have leapt, and this node not have heard yet.
+            throw SqlState.UNAVAILABLE.error("timestamp " + carried + " is ahead of this node's clock");
+        }
+    }
+
     /**
-     * For an entry with these writes: the time up to which the leader sees a need to leap, or 0. A need that is known is
+     * For an entry that is about to be proposed: the time up to which the leader sees a need to leap, or 0. A need that is known is
      * repeated, lest another overrun replace its span. A leader without a clock can trust no timestamp that is new to it.
      */
-    public static long aheadTo(Tablet tablet, List<WriteRequest> writes, ClusterClock clock) {
-        long carried = 0;
-        for (WriteRequest write : writes) {
+    public static long aheadTo(Tablet tablet, TabletCommandOrBuilder entry, ClusterClock clock) {
+        long carried = fixedBy(entry);
+        for (WriteRequest write : entry.getWritesList()) {
             carried = Math.max(carried, carriedBy(write));
         }
         boolean ahead = carried > Math.max(tablet.last(), clock.upperBoundMicros());
@@ -82,7 +108,7 @@ public final class Overrun {
      * Whether a client's timestamp is ahead of a clock that has only just started again or leapt. It is then refused, or
      * the nodes that hear of each leap late would ask for the next. Later on it is taken, as writes need no controllers.
      */
-    public static boolean awaitsLeap(long timestamp, ClusterClock clock) {
+    private static boolean awaitsLeap(long timestamp, ClusterClock clock) {
         long upper = clock.upperBoundMicros();
         return upper != 0 && timestamp > upper && !hasAge(upper - AFTER_BREAK_MICROS, clock);
     }

@@ -65,7 +65,7 @@ final class RetryRecords {
     /** The commit timestamps of the mutations that earlier attempts applied, by position. */
     Map<Integer, Long> earlierResults(WriteRequest write) {
         for (Request request : client(write).getRequestsList()) {
-            if (request.getSequence() == write.getSequence()) {
+            if (request.getSequence() == write.getSequence() && request.getFingerprint() == write.getFingerprint()) {
                 Map<Integer, Long> results = new LinkedHashMap<>();
                 for (int i = 0; i < request.getPositionsCount(); i++) {
                     long offset = request.getTimestampOffsets(i);
@@ -77,10 +77,20 @@ final class RetryRecords {
         return Map.of();
     }
 
-    /** Whether an earlier attempt may have been applied and then forgotten. */
+    /** Whether the client has finished with the sequence number, or has used it for other mutations. */
+    boolean isSequenceTaken(WriteRequest write) {
+        ClientRecord client = client(write);
+        for (Request request : client.getRequestsList()) {
+            if (request.getSequence() == write.getSequence() && request.getFingerprint() != write.getFingerprint()) {
+                return true;
+            }
+        }
+        return write.getSequence() < client.getFinishedBelow();
+    }
+
+    /** Whether an earlier attempt may have been applied, and its client then forgotten. */
     boolean mayHaveForgotten(WriteRequest write) {
-        return write.getSequence() < client(write).getFinishedBelow()
-                || write.getFirstSentTimestamp() < Math.max(1, horizon);
+        return write.getFirstSentTimestamp() < Math.max(1, horizon);
     }
 
     /** Whether a mutation follows one that is not applied and yet may be. */
@@ -138,8 +148,10 @@ final class RetryRecords {
     }
 
     private Request encode(WriteRequest write, List<Long> results, long last) {
-        Request.Builder request =
-                Request.newBuilder().setSequence(write.getSequence()).setBaseTimestamp(last + 1);
+        Request.Builder request = Request.newBuilder()
+                .setSequence(write.getSequence())
+                .setFingerprint(write.getFingerprint())
+                .setBaseTimestamp(last + 1);
         earlierResults(write).forEach((position, result) -> add(request, position, result));
         for (int i = 0; i < results.size(); i++) {
             add(request, write.getMutations(i).getPosition(), results.get(i));

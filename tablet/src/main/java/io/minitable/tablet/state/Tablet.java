@@ -16,6 +16,7 @@ import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.history.Lineages;
+import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.Batch;
@@ -37,16 +38,22 @@ public final class Tablet {
     private long appliedIndex;
     private long last;
     private long lastWrite;
+    private long unchangedSince;
     private TabletOverrun overrun;
 
     /**
      * The outcome of one entry.
      *
      * @param writes one for each of its requests
+     * @param changes in order of timestamp; of a large entry only the first
+     * @param changesCompleteTo none at or below this timestamp is left out
      * @param child the right half, if the entry split the tablet
      */
     public record Applied(
-            List<WriteResult> writes, @Nullable Tablet child) {}
+            List<WriteResult> writes,
+            List<Change> changes,
+            long changesCompleteTo,
+            @Nullable Tablet child) {}
 
     private Tablet(Store store, TabletRecord record, TabletProgress progress, RetryRecords retries, ChangeTail tail) {
         this.store = store;
@@ -54,6 +61,7 @@ public final class Tablet {
         this.range = Messages.range(record.getKeys());
         this.appliedIndex = progress.getAppliedIndex();
         this.last = progress.getLast();
+        this.unchangedSince = progress.getUnchangedSince();
         this.overrun = progress.getOverrun();
         this.retries = retries;
         this.tail = tail;
@@ -85,7 +93,10 @@ public final class Tablet {
         for (WriteRequest write : command.getWritesList()) {
             results.add(record.getSealed() ? new WriteResult.Refused(sealedError()) : writes.apply(write));
         }
-        last = writes.last();
+        if (unchangedSince == 0 || !writes.changes().isEmpty()) {
+            unchangedSince = writes.last();
+        }
+        last = Math.max(writes.last(), Overrun.fixedBy(command));
         lastWrite = command.getWritesCount() > 0 ? last : lastWrite;
         overrun = Overrun.after(overrun, command, last);
         TabletRecord before = record;
@@ -102,7 +113,10 @@ public final class Tablet {
         });
         appliedIndex = index;
         tail.trim(last);
-        return new Applied(results, child);
+        long completeTo = writes.unfinished().isEmpty()
+                ? Long.MAX_VALUE
+                : writes.unfinished().getFirst().getTimestamp() - 1;
+        return new Applied(results, writes.changes(), completeTo, child);
     }
 
     /** Says whether the entry begins a branch. */
@@ -161,7 +175,11 @@ public final class Tablet {
         return new Tablet(
                 store,
                 right,
-                TabletProgress.newBuilder().setLast(last).setOverrun(overrun).build(),
+                TabletProgress.newBuilder()
+                        .setLast(last)
+                        .setUnchangedSince(unchangedSince)
+                        .setOverrun(overrun)
+                        .build(),
                 retries.copy(),
                 tail.copy());
     }
@@ -202,6 +220,7 @@ public final class Tablet {
         return TabletProgress.newBuilder()
                 .setAppliedIndex(index)
                 .setLast(last)
+                .setUnchangedSince(unchangedSince)
                 .setRetryHorizon(retries.horizon())
                 .setOverrun(overrun)
                 .build();

@@ -14,6 +14,9 @@ public sealed interface WriteResult {
     /** An earlier attempt may have been applied and forgotten, or the client only asks for the time. */
     record TooOld() implements WriteResult {}
 
+    /** Its client has finished with this sequence number, or has used it for another request. */
+    record SequenceTaken() implements WriteResult {}
+
     /** It has overtaken an earlier write of its client to one of its keys. */
     record TooEarly() implements WriteResult {}
 

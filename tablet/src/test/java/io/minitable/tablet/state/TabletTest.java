@@ -154,8 +154,23 @@ class TabletTest {
         WriteRequest first = request(1, 1, put(1, "old"));
         driver.write(10, first);
         driver.write(20, request(1, 2, delete(1)));
-        assertThat(driver.attempt(30, first)).isInstanceOf(WriteResult.TooOld.class);
+        assertThat(driver.attempt(30, first)).isInstanceOf(WriteResult.SequenceTaken.class);
         assertThat(driver.valueOf(1)).isNull();
+    }
+
+    @Test
+    void anotherRequestUnderAUsedSequenceNumberIsNotTakenForARetry() {
+        driver.write(
+                10,
+                request(1, 1, put(1, "first life")).toBuilder()
+                        .setFingerprint(7)
+                        .build());
+        WriteRequest restored = request(1, 1, put(2, "second life")).toBuilder()
+                .setFingerprint(8)
+                .build();
+        assertThat(driver.attempt(20, restored)).isInstanceOf(WriteResult.SequenceTaken.class);
+        assertThat(driver.write(30, restored.toBuilder().setClientId(2).build()))
+                .containsExactly(30L);
     }
 
     @Test
@@ -170,7 +185,8 @@ class TabletTest {
         WriteRequest fourth = following(4, 3, 0, put(1, "fourth"));
         assertThat(driver.attempt(40, fourth)).isInstanceOf(WriteResult.TooEarly.class);
         driver.write(50, fourth.toBuilder().setFinishedBelow(4).build());
-        assertThat(driver.attempt(60, following(3, 2, 0, put(1, "given up")))).isInstanceOf(WriteResult.TooOld.class);
+        assertThat(driver.attempt(60, following(3, 2, 0, put(1, "given up"))))
+                .isInstanceOf(WriteResult.SequenceTaken.class);
         assertThat(driver.valueOf(1)).isEqualTo(value("fourth"));
     }
 

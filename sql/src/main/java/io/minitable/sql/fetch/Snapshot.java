@@ -1,0 +1,81 @@
+package io.minitable.sql.fetch;
+
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.PinRef;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.rpc.Messages;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Some keys of some tables as they were at one timestamp, pinned on their tablets' replicas. Any thread may read it. */
+public final class Snapshot implements AutoCloseable {
+    private final Leases.Lease lease;
+    private final long timestamp;
+    private final Map<Long, KeyRangeMap<PinnedTablet>> byTable = new HashMap<>();
+    private final AtomicInteger users = new AtomicInteger(1);
+
+    /** Keys that lie in one tablet. */
+    public record Piece(KeyRange keys, PinnedTablet tablet) {}
+
+    Snapshot(Leases.Lease lease, long timestamp, List<TabletRoute> tablets) {
+        this.lease = lease;
+        this.timestamp = timestamp;
+        for (TabletRoute tablet : tablets) {
+            PinRef pin = PinRef.newBuilder()
+                    .setPinId(lease.id())
+                    .setTabletId(tablet.getTabletId())
+                    .setTimestamp(timestamp)
+                    .build();
+            List<String> leaderFirst = tablet.getReplicasList().stream()
+                    .sorted(Comparator.comparing(replica -> replica.getId() != tablet.getLeaderId()))
+                    .map(NodeRef::getAddress)
+                    .toList();
+            byTable.computeIfAbsent(tablet.getTableId(), _ -> new KeyRangeMap<>())
+                    .put(Messages.range(tablet.getKeys()), new PinnedTablet(lease, pin, leaderFirst));
+        }
+    }
+
+    public long timestamp() {
+        return timestamp;
+    }
+
+    boolean hasTable(long tableId) {
+        return byTable.containsKey(tableId);
+    }
+
+    /** The ranges, in order, cut where the pinned tablets meet. They must be among those that were asked for. */
+    public List<Piece> pieces(long tableId, List<KeyRange> ranges) {
+        KeyRangeMap<PinnedTablet> tablets = Objects.requireNonNull(byTable.get(tableId));
+        if (ranges.stream().anyMatch(range -> !tablets.gaps(range).isEmpty())) {
+            throw SqlState.INTERNAL_ERROR.error("a read of table " + tableId + " reaches outside its snapshot");
+        }
+        return ranges.stream()
+                .flatMap(range -> tablets.within(range).stream())
+                .map(part -> new Piece(part.range(), part.value()))
+                .toList();
+    }
+
+    static int tabletCount(List<Piece> pieces) {
+        return (int) pieces.stream().map(Piece::tablet).distinct().count();
+    }
+
+    /** Makes it last until one more {@link #close}. */
+    Snapshot share() {
+        users.incrementAndGet();
+        return this;
+    }
+
+    @Override
+    public void close() {
+        if (users.decrementAndGet() == 0) {
+            lease.release();
+        }
+    }
+}

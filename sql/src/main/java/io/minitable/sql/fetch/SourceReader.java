@@ -1,0 +1,140 @@
+package io.minitable.sql.fetch;
+
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.tree.Table.Stored;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads all that a query needs of the source at one timestamp. A gateway has one. */
+public final class SourceReader {
+    private final Cluster cluster;
+    private final MinitableClient client;
+    private final ScanGuard guard;
+    private final Snapshots snapshots;
+    private final TabletFetcher tablets;
+    private final SourceRows rows;
+
+    /**
+     * What a session asks of its reads.
+     *
+     * @param block null outside a {@code REPEATABLE READ} block
+     */
+    public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans) {}
+
+    public SourceReader(Environment environment, Cluster cluster, MinitableClient client, Spools spools) {
+        this.cluster = cluster;
+        this.client = client;
+        this.guard = ScanGuard.from(environment.settings());
+        this.snapshots = new Snapshots(environment);
+        this.tablets = new TabletFetcher(environment.rpc(), spools, guard, environment.meters());
+        this.rows = new SourceRows(environment.rpc(), guard);
+    }
+
+    /** The reads of one query. The feeds that it has given outlast it. */
+    public final class Reading implements AutoCloseable {
+        private final Map<String, Snapshots.Wanted> wanted = new LinkedHashMap<>();
+        private final Options options;
+        private final Cancellation cancellation;
+        private @Nullable Snapshot own;
+
+        /** Those of the reads that are not of the source are left out. */
+        public Reading(List<Read> reads, Options options, Cancellation cancellation) {
+            this.options = options;
+            this.cancellation = cancellation;
+            for (Read read : reads) {
+                if (read instanceof Read.Rows whole && !whole.ranges().isEmpty() && whole.limit() > 0) {
+                    wanted.put(read.name(), new Snapshots.Wanted(open(whole.table()), whole.ranges()));
+                } else if (read instanceof Read.Partial partial && partial.rate() == null) {
+                    wanted.put(read.name(), new Snapshots.Wanted(open(partial.table()), partial.ranges()));
+                }
+            }
+        }
+
+        public Feed fetch(Read.Rows read) {
+            return wanted.containsKey(read.name())
+                    ? fetch(
+                            read,
+                            table -> rows.fetchAtOnce(read, table, cancellation),
+                            pieces -> rows.fetch(read, pieces, options.allowLargeScans(), cancellation))
+                    : SourceRows.none(read);
+        }
+
+        public Feed fetch(Read.Partial read) {
+            return fetch(
+                    read,
+                    table -> tablets.fetchAtOnce(read, table, cancellation),
+                    pieces -> tablets.fetch(read, pieces, options.allowLargeScans(), cancellation));
+        }
+
+        /** One answer of one tablet is of one moment by itself, and needs no snapshot. */
+        private Feed fetch(
+                Read read, Function<Table, Optional<Feed>> atOnce, Function<List<Snapshot.Piece>, Feed> pinned) {
+            Snapshots.Wanted keys = Objects.requireNonNull(wanted.get(read.name()));
+            boolean isAlone = wanted.size() == 1
+                    && options.block() == null
+                    && options.readAt().isEmpty();
+            return (isAlone ? atOnce.apply(keys.table()) : Optional.<Feed>empty()).orElseGet(() -> {
+                Snapshot snapshot = snapshotOf(keys.table());
+                Feed feed = pinned.apply(snapshot.pieces(keys.table().id(), keys.ranges()));
+                return feed.holding(snapshot.share());
+            });
+        }
+
+        private Snapshot snapshotOf(Table table) {
+            BlockSnapshot block = options.block();
+            List<Snapshots.Wanted> all = List.copyOf(wanted.values());
+            if (block != null && options.readAt().isEmpty()) {
+                block.begin(
+                        snapshots,
+                        all.stream().map(Snapshots.Wanted::table).toList(),
+                        this::modestTables,
+                        cancellation);
+                return block.of(snapshots, table, cancellation);
+            }
+            if (own == null) {
+                own = options.readAt().isPresent()
+                        ? snapshots.takeAt(options.readAt().getAsLong(), all, cancellation)
+                        : snapshots.take(all, cancellation);
+            }
+            return own;
+        }
+
+        /** The tables that a query may scan whole. */
+        private List<Table> modestTables() {
+            return cluster.catalog().tables().stream()
+                    .map(client::table)
+                    .filter(table ->
+                            new Cuts(table, List.of(KeyRange.ALL), cancellation).tabletCount() <= guard.maxTablets())
+                    .toList();
+        }
+
+        @Override
+        public void close() {
+            if (own != null) {
+                own.close();
+            }
+        }
+    }
+
+    private Table open(Stored table) {
+        return client.table(new Catalog.Table(
+                TableDescriptor.newBuilder()
+                        .setId(table.id())
+                        .setName(table.name())
+                        .build(),
+                table.schema()));
+    }
+}

@@ -1,0 +1,188 @@
+package io.minitable.tablet.pin;
+
+import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.PinLease;
+import io.minitable.protocol.PinRef;
+import io.minitable.protocol.PinStep;
+import io.minitable.protocol.TabletCommand;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.state.Tablet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** The pins on this node, bounded in number, in memory and by their leases. On the loop only. */
+public final class Pins {
+    private static final int MAX_RELEASED_IDS = 16_384;
+
+    private final Environment environment;
+    private final Loop loop;
+    private final int maxPins;
+    private final long maxBytes;
+    private final Map<Long, Lease> leases = new LinkedHashMap<>();
+    private final Map<Long, List<Pin>> openByTablet = new HashMap<>();
+    /** A release can overtake the entry that a follower has yet to apply. */
+    private final SequencedSet<Long> releasedIds = new LinkedHashSet<>();
+
+    private int count;
+    private long bytes;
+
+    private static final class Lease {
+        private final Map<Long, Pin> byTablet = new LinkedHashMap<>();
+        private long renewedNanos;
+    }
+
+    public Pins(Environment environment) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.maxPins = environment.settings().count("tablet.max_pins", 20_000);
+        this.maxBytes = environment.settings().bytes("tablet.pin_bytes", 64L << 20);
+        Gauge.builder("minitable.tablet.pins", () -> count)
+                .description("Replicas kept at an earlier timestamp for exact queries, counted once for each query")
+                .register(environment.meters());
+        loop.every(Duration.ofSeconds(1), this::expire);
+    }
+
+    /**
+     * Follows an entry that the tablet has just applied.
+     *
+     * @param isCurrent false while the replica replays old entries, whose readers are gone
+     */
+    public void follow(Tablet tablet, TabletCommand command, Tablet.Applied applied, boolean isCurrent) {
+        if (command.hasSplit() || command.hasSeal() || command.hasNewHistory()) {
+            dropOpen(tablet.id());
+        }
+        for (Pin pin : openOf(tablet.id())) {
+            long before = pin.bytes();
+            pin.keep(applied, maxBytes - bytes);
+            bytes += pin.bytes() - before;
+        }
+        for (PinStep step : command.getPinStepsList()) {
+            if (step.hasFixAt()) {
+                fix(step.getPinId(), tablet.id(), step.getFixAt());
+            } else if (isCurrent && hold(step.getPinId(), tablet) && step.hasHoldAndFix()) {
+                fix(step.getPinId(), tablet.id(), tablet.last());
+            }
+        }
+    }
+
+    private boolean hold(long pinId, Tablet tablet) {
+        if (isFull() || releasedIds.contains(pinId) || find(pinId, tablet.id()) != null) {
+            return false;
+        }
+        Pin pin = new Pin(pinId, tablet.freeze());
+        Lease lease = leases.computeIfAbsent(pinId, _ -> new Lease());
+        lease.renewedNanos = loop.nanoTime();
+        lease.byTablet.put(tablet.id(), pin);
+        openByTablet.computeIfAbsent(tablet.id(), _ -> new ArrayList<>()).add(pin);
+        count++;
+        return true;
+    }
+
+    private void fix(long pinId, long tabletId, long timestamp) {
+        Pin pin = find(pinId, tabletId);
+        if (pin == null || pin.isFixed()) {
+            return;
+        }
+        if (!pin.canBeFixedAt(timestamp)) {
+            drop(pinId, tabletId);
+            return;
+        }
+        stopKeeping(pin, tabletId);
+        bytes -= pin.bytes();
+        pin.fix(timestamp);
+        bytes += pin.bytes();
+    }
+
+    public boolean isFull() {
+        return count >= maxPins;
+    }
+
+    public @Nullable Pin find(long pinId, long tabletId) {
+        Lease lease = leases.get(pinId);
+        return lease == null ? null : lease.byTablet.get(tabletId);
+    }
+
+    /** The caller closes it. Fails with 40001 if the pin is not here, or not yet. */
+    public TabletView view(PinRef wanted) {
+        Pin pin = find(wanted.getPinId(), wanted.getTabletId());
+        TabletView view = pin == null ? null : pin.viewAt(wanted.getTimestamp());
+        if (view == null) {
+            throw SqlState.SERIALIZATION_FAILURE.error("%s does not hold tablet %d as of %d"
+                    .formatted(environment.self().getName(), wanted.getTabletId(), wanted.getTimestamp()));
+        }
+        return view;
+    }
+
+    public void update(PinLease news) {
+        Lease lease = leases.get(news.getPinId());
+        if (news.getReleased()) {
+            release(news.getPinId());
+        } else if (lease != null) {
+            lease.renewedNanos = loop.nanoTime();
+        }
+    }
+
+    private void expire() {
+        leases.entrySet().stream()
+                .filter(lease -> loop.nanoTime() - lease.getValue().renewedNanos > TabletMethods.LEASE_TIME.toNanos())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::release);
+    }
+
+    private void release(long pinId) {
+        releasedIds.addLast(pinId);
+        if (releasedIds.size() > MAX_RELEASED_IDS) {
+            releasedIds.removeFirst();
+        }
+        Lease lease = leases.get(pinId);
+        if (lease != null) {
+            List.copyOf(lease.byTablet.keySet()).forEach(tabletId -> drop(pinId, tabletId));
+        }
+    }
+
+    /** For a replica that will not see all the changes to its keys from here on. */
+    public void dropOpen(long tabletId) {
+        openOf(tabletId).forEach(pin -> drop(pin.id(), tabletId));
+    }
+
+    /** For a store that is about to be emptied. */
+    public void dropAll() {
+        List.copyOf(leases.keySet()).forEach(this::release);
+    }
+
+    private List<Pin> openOf(long tabletId) {
+        return List.copyOf(openByTablet.getOrDefault(tabletId, List.of()));
+    }
+
+    private void drop(long pinId, long tabletId) {
+        Lease lease = Objects.requireNonNull(leases.get(pinId));
+        Pin pin = Objects.requireNonNull(lease.byTablet.remove(tabletId));
+        if (lease.byTablet.isEmpty()) {
+            leases.remove(pinId);
+        }
+        stopKeeping(pin, tabletId);
+        count--;
+        bytes -= pin.bytes();
+        pin.release();
+    }
+
+    private void stopKeeping(Pin pin, long tabletId) {
+        openByTablet.computeIfPresent(tabletId, (_, open) -> {
+            open.remove(pin);
+            return open.isEmpty() ? null : open;
+        });
+    }
+}
