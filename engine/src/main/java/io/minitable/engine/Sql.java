@@ -5,6 +5,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Quotes names and constants for DuckDB. */
 public final class Sql {
@@ -25,6 +26,11 @@ public final class Sql {
     /** A BLOB constant. */
     public static String bytes(byte[] value) {
         return "'" + escapeBytes(value) + "'::BLOB";
+    }
+
+    /** A constant of a list type, as one text, which is planned far faster than one constant for each element. */
+    public static String list(String type, List<?> elements) {
+        return "CAST(" + text((String) JavaValues.toRaw(type, CellType.LIST, elements)) + " AS " + type + ")";
     }
 
     /** A TIMESTAMP constant. */

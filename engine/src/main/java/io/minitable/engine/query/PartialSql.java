@@ -95,6 +95,18 @@ public final class PartialSql {
         return aggregate.getFunction().name() + "(" + argument + ")" + filter;
     }
 
+    /** The characters of the query's SQL that are outside text constants. What it costs to plan grows with them. */
+    public static int codeLength(PartialQuery query) {
+        String sql = finish(query, select(query, ""));
+        int length = 0;
+        boolean inText = false;
+        for (int i = 0; i < sql.length(); i++) {
+            inText ^= sql.charAt(i) == '\'';
+            length += inText || sql.charAt(i) == '\'' ? 0 : 1;
+        }
+        return length;
+    }
+
     /** The positions of the columns that the query reads, and of any that one of its constants happens to name. */
     public static BitSet columnsRead(PartialQuery query) {
         var positions = new BitSet();

@@ -15,6 +15,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -35,6 +36,9 @@ import java.util.function.BiConsumer;
 
 /** The environment of a real process. Closing it, or any of its siblings with another loop, ends them all. */
 public final class ProcessEnvironment extends AbstractEnvironment implements AutoCloseable {
+    /** DuckDB's deepest expression overflows the default of 1 MB, which ends the process. Only what is used is resident. */
+    private static final long STACK_BYTES = 16 << 20;
+
     /** The setting that names the folder of the {@link Credentials}. Without it, nothing is encrypted. */
     public static final String CERTIFICATES_SETTING = "node.certs";
 
@@ -111,7 +115,12 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
     }
 
     private static DefaultThreadFactory threads(String name) {
-        return new DefaultThreadFactory("minitable-" + name, true);
+        return new DefaultThreadFactory("minitable-" + name, true) {
+            @Override
+            protected Thread newThread(Runnable task, String threadName) {
+                return new FastThreadLocalThread(threadGroup, task, threadName, STACK_BYTES);
+            }
+        };
     }
 
     public void listen(InetSocketAddress address) {

@@ -33,6 +33,12 @@ final class ShardQuery implements PageSource {
     /** A scan of more rows than this takes long. */
     static final long HEAVY_ROWS = 500_000;
 
+    /** DuckDB needs up to 2 kB of uncounted memory to plan a character, and cannot always be interrupted meanwhile. */
+    private static final int MAX_CODE_CHARACTERS = 256 << 10;
+
+    /** A kept result holds its query, on the heap. */
+    private static final int MAX_KEPT_QUERY_BYTES = 64 << 10;
+
     private static final Duration SHORTAGE_PATIENCE = Duration.ofSeconds(2);
     private static final Duration SHORTAGE_PAUSE = Duration.ofMillis(200);
 
@@ -62,7 +68,7 @@ final class ShardQuery implements PageSource {
         this.read = read;
         this.pin = pin;
         this.shard = (DuckDbShard) pin.store();
-        this.kept = CellSql.suits(query) ? kept : null;
+        this.kept = CellSql.suits(query) && query.getSerializedSize() <= MAX_KEPT_QUERY_BYTES ? kept : null;
         this.stopper = stopper;
         this.columns = ShardView.columns(PartialSql.columnsRead(query).get(0, read.columnCount()));
     }
@@ -82,6 +88,12 @@ final class ShardQuery implements PageSource {
     }
 
     private QueryPage firstPage(EngineSession session) {
+        if (query.getSerializedSize() > MAX_CODE_CHARACTERS && PartialSql.codeLength(query) > MAX_CODE_CHARACTERS) {
+            throw new SqlState("54001")
+                    .error(
+                            "statement is too complex to run on a sample",
+                            "Write long chains of conditions as IN lists of constants, or join to a table.");
+        }
         // Claimed before the view opens, so that the view has every change that the kept result has seen.
         try (KeptResult earlier = kept == null ? null : kept.claim(session, read, query)) {
             var scope = new ShardView.Scope(read.keys(), read.rate().lastHash(), read.watermark());

@@ -2,6 +2,7 @@ package io.minitable.sql.bind;
 
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Comparisons;
+import io.minitable.sql.function.LongLists;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
 import io.minitable.sql.syntax.Errors;
@@ -96,11 +97,14 @@ final class ComparisonBinder {
     Scalar in(InList list) {
         List<Scalar> value = fields(list.value());
         if (value.size() > 1) {
-            return junction(
-                    false,
-                    list.candidates().stream()
-                            .map(candidate -> compare("=", value, fields(candidate)))
-                            .toList());
+            List<List<Scalar>> candidates =
+                    list.candidates().stream().map(this::fields).toList();
+            return LongLists.rowIn(typing, value, candidates)
+                    .orElseGet(() -> junction(
+                            false,
+                            candidates.stream()
+                                    .map(candidate -> compare("=", value, candidate))
+                                    .toList()));
         }
         return among(value.getFirst(), expressions.bindAll(list.candidates()));
     }

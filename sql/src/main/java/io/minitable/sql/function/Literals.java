@@ -62,6 +62,9 @@ public final class Literals {
             case Interval span ->
                 "(to_months(" + span.months() + ") + to_days(" + span.days() + ") + to_microseconds(" + span.micros()
                         + "))";
+            case List<?> elements
+            when elements.size() >= LongLists.MIN_ELEMENTS && LongLists.canPack(type.element()) ->
+                LongLists.packed(elements, type);
             case List<?> elements ->
                 cast(
                         elements.stream()

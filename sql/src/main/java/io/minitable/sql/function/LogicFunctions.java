@@ -13,18 +13,20 @@ import java.util.stream.IntStream;
 
 /** Conditions, comparisons and choices. Their operands are given one type by {@link Comparisons} or by the binder. */
 final class LogicFunctions {
+    /** DuckDB's time to plan a filter grows with the square of its terms, and a few thousand overflow its stack. */
+    private static final int MAX_OPTIMIZED_TERMS = 256;
+
     private LogicFunctions() {}
 
     static void register(Registry registry) {
-        registry.defineLenient("and,or(bool...) bool", call -> "(" + call.join(" " + call.name() + " ") + ")");
+        registry.defineLenient("and,or(bool...) bool", LogicFunctions::junction);
         registry.define("not(bool) bool", "(NOT {0})");
         registry.defineLenient("is null,is unknown(any) bool", call -> call.fill("({0} IS NULL)"));
         registry.defineLenient("is true,is false(bool) bool", call -> call.fill("({0} " + call.name() + ")"));
         registry.defineLenient("=,<>,<,<=,>,>=,is distinct from(any, any) bool", LogicFunctions::comparison);
-        registry.defineLenient("in(any, any...) bool", call -> {
-            List<String> operands = comparable(call);
-            return "(" + operands.getFirst() + " IN (" + String.join(", ", operands.subList(1, operands.size())) + "))";
-        });
+        registry.defineLenient(
+                "in(any, any...) bool", call -> LongLists.valueIn(call).orElseGet(() -> in(call)));
+        registry.defineLenient(LongLists.IN_ROWS + "(any...) bool", call -> LongLists.inRows(call.sql()));
         registry.add("case(any...) $1", null, new Emitted(false, LogicFunctions::choice));
         registry.defineLenient("coalesce(element...) $0", Registry::sameCall);
         registry.defineLenient("greatest,least(element...) $0", LogicFunctions::extreme);
@@ -41,6 +43,25 @@ final class LogicFunctions {
                         .collect(joining(" + ")));
         // Only count(DISTINCT (a, b)) makes a row into a value, and for that any text that tells rows apart will do.
         registry.defineLenient("row key(any...) text", call -> "CAST(row(" + call.join(", ") + ") AS VARCHAR)");
+    }
+
+    private static String junction(Invocation call) {
+        String sql = "(" + call.join(" " + call.name() + " ") + ")";
+        return terms(call.arguments()) > MAX_OPTIMIZED_TERMS ? Template.opaque(sql) : sql;
+    }
+
+    private static int terms(List<Scalar> conditions) {
+        return conditions.stream()
+                .mapToInt(each -> each instanceof Scalar.Call call
+                                && List.of("and", "or", "not").contains(call.name())
+                        ? terms(call.arguments())
+                        : 1)
+                .sum();
+    }
+
+    private static String in(Invocation call) {
+        List<String> operands = comparable(call);
+        return "(" + operands.getFirst() + " IN (" + String.join(", ", operands.subList(1, operands.size())) + "))";
     }
 
     private static List<String> comparable(Invocation call) {
