@@ -31,6 +31,7 @@ import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.rocks.RocksStore;
+import io.minitable.tablet.tail.TailService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class TabletRole implements Role {
                 dataDir.resolve("store"),
                 TabletSettings.read(environment.settings()).store());
         TabletRole role = start(environment, cluster, new FileDisk(dataDir.resolve("log")), store);
+        TailService.start(environment, role.replicas);
         TabletQueryService.start(environment, role.tablets(), dataDir.resolve("query"));
         return role;
     }

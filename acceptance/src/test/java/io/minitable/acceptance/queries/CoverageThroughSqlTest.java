@@ -133,13 +133,14 @@ class CoverageThroughSqlTest {
     }
 
     @Test
-    void anExpressionThatFailsOnOtherRowsIsBoundedWithoutASurvey() throws SQLException {
+    void anExpressionThatFailsOnOtherRowsIsBoundedOnTheSideOfZeroAlone() throws SQLException {
         try (Analyst analyst = onSmallestSample(0)) {
-            assertThat(analyst.run(
-                            "SELECT minitable_low(sum(100 / visitor)) FROM trials WHERE visitor + trial > trial"))
+            assertThat(
+                            analyst.run(
+                                    "SELECT minitable_low(sum(100 / visitor)), minitable_high(sum(100 / visitor)) FROM trials WHERE visitor + trial > trial"))
                     .singleElement()
-                    .matches(row -> Double.parseDouble(row.getFirst()) > 0);
-            assertThat(analyst.notices()).anyMatch(notice -> notice.contains("do not allow for outliers"));
+                    .matches(row -> Double.parseDouble(row.getFirst()) > 0 && row.getLast() == null);
+            assertThat(analyst.notices()).anyMatch(notice -> notice.contains("may have outliers"));
         }
     }
 

@@ -6,6 +6,8 @@ import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.TabletQueryRequest;
+import io.minitable.protocol.TailsReply;
+import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Method;
 
 /** What gateways ask of sample servers and tablet leaders, to run the partial queries of a plan. */
@@ -17,6 +19,10 @@ public final class QueryMethods {
     public static final Method<TabletQueryRequest, QueryPage> TABLET_QUERY =
             Method.bulk("tablet.query", TabletQueryRequest.parser(), QueryPage.parser());
     public static final Paging TABLET_PAGING = Paging.of("tablet");
+
+    /** The largest values of a column, for the bounds of sums. Every tablet server answers, for what it leads. */
+    public static final Method<TailsRequest, TailsReply> TAILS =
+            Method.bulk("tablet.tails", TailsRequest.parser(), TailsReply.parser());
 
     /** The calls that follow a query. A cancel is sent, without an answer. A probe tells a busy server from a stopped one. */
     public record Paging(

@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.statistics.GroupTail;
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.statistics.Moments;
 import io.minitable.sql.statistics.TableTail;
@@ -13,6 +14,8 @@ import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Turns {@code minitable_low}, {@code minitable_high} and {@code count(DISTINCT)} over sampled rows into a formula on
@@ -55,8 +58,19 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
         return aggregates.add(SampleAggregates.quantileBound(percentile, scaling.fraction()));
     }
 
-    /** The inputs are the components of {@link Moments}, in their order, and then the table's tail on that side. */
+    /** The inputs are the components of {@link Moments}, in their order, and then the group's tail and the table's on that side. */
     private Scalar moments(Aggregate aggregate, Formula formula) {
+        boolean isLow = aggregate.side() == Side.LOW;
+        Growth growth = new GrowthReader(rows, scaling.inquiry())
+                .read(aggregate.arguments().getFirst());
+        Optional<Histogram> table = growth.columns().isEmpty()
+                ? Optional.of(Histogram.EMPTY)
+                : Survey.of(rows, aggregate, growth.columns()).flatMap(scaling.inquiry()::histogram);
+        Growth.Reach reach = isLow ? growth.below() : growth.above();
+        if (reach == Growth.Reach.UNKNOWN || (table.isEmpty() && reach != Growth.Reach.NONE)) {
+            scaling.note(scaling.inquiry().lacksTails() ? Caveat.NO_TAIL : Caveat.UNKNOWN_TAIL);
+            return new Constant(null, aggregate.type());
+        }
         Scalar value = new Scalar.Raw("CAST({0} AS DOUBLE)", aggregate.arguments(), SqlType.DOUBLE);
         List<Scalar> moments = new ArrayList<>();
         moments.add(aggregates.add(Aggregates.call("count", aggregate.filter(), SqlType.BIGINT, value)));
@@ -68,10 +82,35 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
         for (String extreme : List.of("min", "max")) {
             moments.add(aggregates.add(Aggregates.call(extreme, aggregate.filter(), SqlType.DOUBLE, value)));
         }
-        Histogram table = scaling.histogramOf(Survey.of(rows, aggregate));
-        TableTail tail = aggregate.side() == Side.LOW ? table.lowerTail() : table.upperTail();
+        Scalar extreme = moments.get(moments.size() - (isLow ? 2 : 1));
+        moments.addAll(
+                growth.columns().isEmpty() || reach == Growth.Reach.NONE
+                        ? GroupTail.NONE.numbers().mapToObj(Numbers::real).toList()
+                        : groupTail(aggregate, extreme, formula == Formula.SUM));
+        Histogram histogram = table.orElse(Histogram.EMPTY);
+        TableTail tail = isLow ? histogram.lowerTail() : histogram.upperTail();
         tail.numbers().mapToObj(Numbers::real).forEach(moments::add);
         return apply(formula, aggregate, moments);
+    }
+
+    /** The components of a {@link GroupTail}. On the low side they are those of the negated values. */
+    private List<Scalar> groupTail(Aggregate aggregate, Scalar extreme, boolean reachesZero) {
+        scaling.note(Caveat.OUTLIERS);
+        Scalar value = aggregate.arguments().getFirst();
+        String sign = aggregate.side() == Side.LOW ? "-" : "+";
+        String edge = reachesZero ? "greatest(" + sign + "{2}, 0)" : "(" + sign + "{2})";
+        String excess = "greatest(" + sign + "r[1] - " + edge + ", 0)";
+        List<Scalar> operands = List.of(
+                aggregates.add(FollowTails.values(value, aggregate.filter())),
+                aggregates.add(FollowTails.weights(value, aggregate.filter())),
+                extreme);
+        return Stream.of(
+                        "coalesce(list_sum(%s r[2] * " + excess + ")), 0)",
+                        "coalesce(list_sum(%s r[2] * (r[2] - 1) * pow(" + excess + ", 2))), 0)",
+                        "coalesce(list_max(%s " + sign + "r[1])), " + sign + "{2})")
+                .<Scalar>map(template -> new Scalar.Raw(
+                        template.formatted("list_transform(list_zip({0}, {1}), lambda r:"), operands, SqlType.DOUBLE))
+                .toList();
     }
 
     private Scalar apply(Formula formula, Aggregate aggregate, List<Scalar> inputs) {

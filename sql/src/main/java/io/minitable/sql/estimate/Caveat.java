@@ -11,9 +11,11 @@ public enum Caveat {
     DISTINCT(
             "count(DISTINCT) is extrapolated, and can be off severalfold when most sampled values occur once; see minitable_low() and minitable_high()"),
     OUTLIERS(
-            "the bounds of a sum or an average allow for a group's share of the outliers in the table's largest sample, and for no others"),
-    UNSURVEYED(
-            "the bounds of a sum or an average do not allow for outliers so rare that the sample has none: under 3 in minitable_sample_rows()");
+            "the bounds of a sum or an average allow for each group's part of the source's largest values, and for its share of the outliers beyond those"),
+    NO_TAIL(
+            "a bound of a sum or an average is NULL: the tablet servers have not yet reported a column's largest values; ask again shortly"),
+    UNKNOWN_TAIL(
+            "a bound of a sum or an average is NULL: its argument may have outliers that no numeric column of the table shows; store it as a column, or limit it with least()");
 
     private final String notice;
 

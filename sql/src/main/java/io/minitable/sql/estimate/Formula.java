@@ -7,6 +7,7 @@ import io.minitable.sql.statistics.Amounts;
 import io.minitable.sql.statistics.Bounds;
 import io.minitable.sql.statistics.Counts;
 import io.minitable.sql.statistics.Frequencies;
+import io.minitable.sql.statistics.GroupTail;
 import io.minitable.sql.statistics.Moments;
 import io.minitable.sql.statistics.Quantiles;
 import io.minitable.sql.statistics.TableTail;
@@ -80,7 +81,8 @@ public enum Formula {
     private static Amounts amounts(double[] inputs) {
         var values = new Moments(
                 inputs[1], inputs[2], inputs[3], inputs[4], inputs[5], inputs[6], inputs[7], inputs[8], inputs[9]);
-        return new Amounts(values, inputs[0], TableTail.of(Arrays.copyOfRange(inputs, 10, inputs.length)));
+        var group = new GroupTail(inputs[10], inputs[11], inputs[12]);
+        return new Amounts(values, inputs[0], TableTail.of(Arrays.copyOfRange(inputs, 13, inputs.length)), group);
     }
 
     private static Frequencies frequencies(double[] inputs) {

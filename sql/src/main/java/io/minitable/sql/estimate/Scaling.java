@@ -2,7 +2,6 @@ package io.minitable.sql.estimate;
 
 import io.minitable.core.Rate;
 import io.minitable.sql.rewrite.Numbers;
-import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Variables;
 import java.math.BigDecimal;
@@ -11,8 +10,6 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** The weight of a sampled row in one query, and a record of what was estimated with it. */
@@ -21,19 +18,18 @@ final class Scaling {
     private final Rate rate;
     private final BigDecimal weight;
     private final boolean rounds;
-    private final Map<Survey, Histogram> histograms;
-    private final Set<Survey> surveys = new LinkedHashSet<>();
+    private final Inquiry inquiry;
     private final Set<String> steps = new LinkedHashSet<>();
     private final Set<Caveat> caveats = EnumSet.noneOf(Caveat.class);
     private boolean addsTotals;
 
     /** Totals are left as floating-point numbers, whatever their type, unless this {@code rounds}. */
-    Scaling(Variables variables, Rate rate, Map<Survey, Histogram> histograms, boolean rounds) {
+    Scaling(Variables variables, Rate rate, Inquiry inquiry, boolean rounds) {
         this.variables = variables;
         this.rate = rate;
         this.weight =
                 BigDecimal.ONE.divide(rate.fraction(), MathContext.DECIMAL64).stripTrailingZeros();
-        this.histograms = histograms;
+        this.inquiry = inquiry;
         this.rounds = rounds;
     }
 
@@ -64,12 +60,8 @@ final class Scaling {
         return weight.scale() <= 0;
     }
 
-    /** It is empty until the survey has been run, and if there is none. */
-    Histogram histogramOf(Optional<Survey> survey) {
-        survey.ifPresent(surveys::add);
-        Optional<Histogram> histogram = survey.map(histograms::get);
-        caveats.add(histogram.isPresent() ? Caveat.OUTLIERS : Caveat.UNSURVEYED);
-        return histogram.orElse(Histogram.EMPTY);
+    Inquiry inquiry() {
+        return inquiry;
     }
 
     void note(String step) {
@@ -102,10 +94,6 @@ final class Scaling {
 
     Set<Caveat> caveats() {
         return Collections.unmodifiableSet(caveats);
-    }
-
-    List<Survey> surveys() {
-        return List.copyOf(surveys);
     }
 
     List<String> steps() {

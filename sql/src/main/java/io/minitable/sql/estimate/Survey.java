@@ -2,15 +2,21 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,30 +27,51 @@ import java.util.Set;
  *
  * @param value in terms of the scan's columns. It is NULL where a condition on those same columns excludes the row, since
  *     {@code WHERE bytes < 1e6} has no outliers to allow for.
+ * @param tails the columns whose tails add the values that the surveyed sample lacks
  */
-public record Survey(Scan scan, Scalar value) {
+public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
     private static final int MAX_EXPRESSION_SIZE = 1_000;
 
-    /** There is none unless the argument is a plain expression of one table's columns. */
-    static Optional<Survey> of(Relation rows, Aggregate aggregate) {
-        Scalar argument = aggregate.arguments().getFirst();
-        return trace(rows, aggregate.filter() == null ? argument : restricted(argument, aggregate.filter()));
+    /** There is none unless the argument is a plain expression of one table's columns, or picks one by a condition. */
+    static Optional<Survey> of(Relation rows, Aggregate aggregate, Set<StoredColumn> tails) {
+        Scalar value = aggregate.arguments().getFirst();
+        return trace(rows, aggregate.filter() == null ? value : restricted(value, aggregate.filter()), tails);
     }
 
-    private static Optional<Survey> trace(Relation rows, Scalar value) {
+    /** The {@code x} of {@code CASE WHEN … THEN x ELSE 0 END}, which has all of that expression's outliers. */
+    static Optional<Scalar> picked(Scalar value) {
+        return value instanceof Call call
+                        && call.name().equals("case")
+                        && call.arguments().size() == 3
+                        && Growth.isNothing(call.arguments().getLast())
+                ? Optional.of(call.arguments().get(1))
+                : Optional.empty();
+    }
+
+    private static Optional<Survey> trace(Relation rows, Scalar value, Set<StoredColumn> tails) {
         Set<Variable> columns = Trees.variables(value);
         if (columns.isEmpty() || !rows.columns().containsAll(columns) || !isPlain(value)) {
-            return Optional.empty();
+            return picked(value).flatMap(picked -> trace(rows, picked, tails));
         }
         return switch (rows) {
-            case Scan scan -> Optional.of(new Survey(scan, value));
-            case Filter filter -> trace(filter.input(), restricted(value, filter.condition()));
+            case Scan scan -> Optional.of(new Survey(scan, value, tails));
+            case Filter filter -> trace(filter.input(), restricted(value, filter.condition()), tails);
             case Project project ->
-                trace(project.input(), Trees.substitute(value, Trees.definitions(project.bindings())));
-            case Join join -> trace(join.left(), value).or(() -> trace(join.right(), value));
-            case Sort sort -> trace(sort.input(), value);
+                trace(project.input(), Trees.substitute(value, Trees.definitions(project.bindings())), tails);
+            case Join _, Sort _, Windowing _ ->
+                rows.inputs().stream()
+                        .flatMap(input -> trace(input, value, tails).stream())
+                        .findFirst();
             default -> Optional.empty();
         };
+    }
+
+    /** The value and the weight of each row of the tails. Empty if the value is made of cells that they omit. */
+    public Optional<Relation> overTails(Findings findings, Variables variables) {
+        TailScan rows = TailScan.of(scan, findings.tailsOf(tails), variables);
+        Binding number = variables.bind("value", new Scalar.Raw("CAST({0} AS DOUBLE)", List.of(value), SqlType.DOUBLE));
+        return Optional.<Relation>of(new Project(rows.scan(), List.of(number, variables.bind("weight", rows.weight()))))
+                .filter(_ -> rows.columns().containsAll(Trees.variables(value)));
     }
 
     private static Scalar restricted(Scalar value, Scalar condition) {
@@ -54,7 +81,7 @@ public record Survey(Scan scan, Scalar value) {
                 .toList();
         return own.isEmpty()
                 ? value
-                : new Scalar.Raw("CASE WHEN {0} THEN {1} END", List.of(Scalars.and(own), value), value.type());
+                : new Call("case", List.of(Scalars.and(own), value, new Constant(null, value.type())), value.type());
     }
 
     private static boolean isPlain(Scalar scalar) {

@@ -15,6 +15,8 @@ import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.estimate.ColumnTail;
+import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.Rounds;
@@ -22,6 +24,7 @@ import io.minitable.sql.fetch.SampleFetcher;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.fetch.SourceReader;
 import io.minitable.sql.fetch.Spools;
+import io.minitable.sql.fetch.TailFetcher;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
@@ -46,6 +49,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final WatermarkReader watermarks;
     private final SampleFetcher samples;
     private final SourceReader source;
+    private final TailFetcher tailFetcher;
     /** A queue for each tenfold of the rate, so that quick queries do not wait behind slow ones. */
     private final TreeMap<Rate, SampleTurns> turnsFromRate = new TreeMap<>();
 
@@ -63,6 +67,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         var spools = new Spools(engines.directory(), settings, meters);
         this.samples = new SampleFetcher(environment.rpc(), spools, meters);
         this.source = new SourceReader(environment, cluster, client, spools);
+        this.tailFetcher = new TailFetcher(environment, cluster);
         Stream.of("0.01%", "0.1%", "1%", "10%")
                 .map(Rate::parse)
                 .forEach(rate -> turnsFromRate.put(rate, new SampleTurns(rate, settings, meters)));
@@ -92,6 +97,9 @@ public final class ClusterQueryRunner implements QueryRunner {
         if (query.origins().rates().isEmpty()) {
             return engines.start(context.cancellation(), execution -> answer(query, null, execution, context));
         }
+        // This may wait for tablets to be scanned, so it comes before the watermark starts to age.
+        Map<StoredColumn, ColumnTail> tails =
+                tailFetcher.fetch(query.estimates().inquiry().columns(), context.cancellation());
         var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
         // This wait is outside the turn, so that a stuck table takes no turns from the others.
         choice.awaitEarlierReads();
@@ -100,14 +108,15 @@ public final class ClusterQueryRunner implements QueryRunner {
                 .getValue();
         // Waiting for a turn makes no answer fresher whose watermark is fixed, and a minimum has a wait of its own.
         return choice.fixed().isPresent() || context.settings().minWatermark().isPresent()
-                ? readSamples(query, choice, context)
+                ? readSamples(query, tails, choice, context)
                 : turns.inTurn(
                         choice.remaining().dividedBy(2),
                         context.cancellation(),
-                        () -> readSamples(query, choice, context));
+                        () -> readSamples(query, tails, choice, context));
     }
 
-    private Answer readSamples(PreparedQuery query, WatermarkChoice choice, QueryContext context) {
+    private Answer readSamples(
+            PreparedQuery query, Map<StoredColumn, ColumnTail> tails, WatermarkChoice choice, QueryContext context) {
         MinitableException earlier = null;
         for (Duration pause = FIRST_PAUSE; ; pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE))) {
             MinitableException lastFailure = earlier;
@@ -115,7 +124,11 @@ public final class ClusterQueryRunner implements QueryRunner {
                 return engines.start(context.cancellation(), execution -> {
                     SampleView view = choice.choose(lastFailure);
                     PreparedQuery informed = Surveyor.of(view.reading())
-                            .inform(query, read -> samples.fetch(read, view, context.cancellation()));
+                            .inform(
+                                    query,
+                                    tails,
+                                    read -> samples.fetch(read, view, context.cancellation()),
+                                    plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
                     return answer(informed, view, execution, context);
                 });
             } catch (SampleFetcher.Unanswered failure) {

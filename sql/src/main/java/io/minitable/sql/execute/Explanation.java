@@ -29,6 +29,11 @@ final class Explanation {
     static List<String> of(PreparedQuery query, Collection<Read.Partial> surveys, Plan plan, Catalog catalog) {
         var explanation = new Explanation(catalog);
         query.estimates().steps().forEach(step -> explanation.lines.add("Scaling: " + step));
+        query.estimates()
+                .inquiry()
+                .columns()
+                .forEach(column ->
+                        explanation.lines.add("Largest values of " + column.name() + ", from the tablet servers"));
         for (Read.Partial survey : surveys) {
             explanation.lines.add("Survey of outliers in sample " + survey.rate() + " of "
                     + survey.table().name());

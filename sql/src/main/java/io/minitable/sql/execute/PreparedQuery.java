@@ -5,13 +5,12 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.estimate.Estimates;
-import io.minitable.sql.estimate.Survey;
+import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.rewrite.PushFiltersDown;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Values;
@@ -21,7 +20,6 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query whose tables' origins are chosen and whose estimates are rewritten. All that is left depends on the moment.
  *
- * @param withHistograms prepares it again, once its surveys are answered
+ * @param withFindings prepares it again, once what its bounds ask is answered
  */
 record PreparedQuery(
         Estimates estimates,
@@ -37,17 +35,13 @@ record PreparedQuery(
         Variables variables,
         Origins origins,
         List<Variable> columns,
-        Function<Map<Survey, Histogram>, PreparedQuery> withHistograms) {
+        Function<Findings, PreparedQuery> withFindings) {
     static PreparedQuery of(BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities) {
-        return of(query, settings, catalog, expectsInfinities, Map.of());
+        return of(query, settings, catalog, expectsInfinities, Findings.NONE);
     }
 
     private static PreparedQuery of(
-            BoundQuery query,
-            ReadSettings settings,
-            Catalog catalog,
-            boolean expectsInfinities,
-            Map<Survey, Histogram> histograms) {
+            BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities, Findings findings) {
         Relation relation = PushFiltersDown.apply(Trees.rewrite(query.relation(), PreparedQuery::emptyAtZeroPercent));
         Origins origins = Origins.choose(relation, settings, catalog);
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
@@ -56,7 +50,7 @@ record PreparedQuery(
                 query.variables(),
                 rate,
                 scan -> !rate.isWhole() && origins.byScan().get(scan) instanceof Origin.Sample,
-                histograms);
+                findings);
         Relation checked = new CheckFloatSums(query.variables(), expectsInfinities).apply(estimates.relation());
         return new PreparedQuery(
                 estimates,

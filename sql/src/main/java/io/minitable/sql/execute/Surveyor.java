@@ -1,15 +1,22 @@
 package io.minitable.sql.execute;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.sql.estimate.ColumnTail;
+import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.estimate.Survey;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.plan.Origin;
+import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.SurveyRead;
 import io.minitable.sql.statistics.Histogram;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,11 +24,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the surveys that a query's bounds ask for, at the query's own watermark. The gateway keeps nothing between
- * queries, so every gateway gives the same bounds.
+ * Runs the surveys that a query's bounds ask for, at the query's own watermark, and adds to each what the source's tails
+ * have beyond its ends.
  *
  * @param rates the sample of each table that is surveyed
  */
@@ -47,7 +57,7 @@ record Surveyor(Function<Table.Stored, Rate> rates) {
 
     Map<Survey, Read.Partial> reads(PreparedQuery query) {
         Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
-        for (Survey survey : query.estimates().surveys()) {
+        for (Survey survey : query.estimates().inquiry().surveys()) {
             if (survey.scan().table() instanceof Table.Stored table
                     && query.origins().of(survey.scan()) instanceof Origin.Sample) {
                 reads.put(survey, SurveyRead.of(survey, rates.apply(table), query.variables()));
@@ -56,12 +66,30 @@ record Surveyor(Function<Table.Stored, Rate> rates) {
         return reads;
     }
 
-    /** The query with the bounds that its surveys give. Those that get no answer are told of in a notice. */
-    PreparedQuery inform(PreparedQuery query, Function<Read.Partial, Feed> fetcher) {
-        Map<Survey, Histogram> histograms = new HashMap<>();
+    /**
+     * The query with the bounds that the tails and its surveys give.
+     *
+     * @param local runs a query that reads no stored table
+     */
+    PreparedQuery inform(
+            PreparedQuery query,
+            Map<StoredColumn, ColumnTail> tails,
+            Function<Read.Partial, Feed> fetcher,
+            Function<Plan, List<@Nullable Object[]>> local) {
+        var findings = new Findings(tails, new HashMap<>());
         reads(query).forEach((survey, read) -> {
             try {
-                histograms.put(survey, histogramOf(fetcher.apply(read)));
+                if (tails.keySet().containsAll(survey.tails())) {
+                    Histogram sampled = histogramOf(fetcher.apply(read));
+                    double fraction = requireNonNull(read.rate()).fraction().doubleValue();
+                    findings.histograms()
+                            .put(
+                                    survey,
+                                    survey.overTails(findings, query.variables())
+                                            .map(rows -> weighted(local.apply(plan(rows, query))))
+                                            .map(values -> sampled.extendedBy(Histogram.ofTail(values, fraction)))
+                                            .orElse(sampled));
+                }
             } catch (MinitableException failure) {
                 // The expression may fail on rows that the query leaves out, and a new sample lacks old watermarks.
                 if (!failure.state().isDataException() && !failure.is(SqlState.TOO_STALE)) {
@@ -69,7 +97,28 @@ record Surveyor(Function<Table.Stored, Rate> rates) {
                 }
             }
         });
-        return histograms.isEmpty() ? query : query.withHistograms().apply(histograms);
+        return tails.isEmpty() ? query : query.withFindings().apply(findings);
+    }
+
+    private static Plan plan(Relation rows, PreparedQuery query) {
+        return Plan.of(rows, query.variables(), query.origins()::of, (_, _) -> false);
+    }
+
+    private static List<Histogram.Weighted> weighted(List<@Nullable Object[]> rows) {
+        return rows.stream()
+                .map(row -> new Histogram.Weighted(
+                        row[0] instanceof Double value && Double.isFinite(value) ? value : 0,
+                        (Double) requireNonNull(row[1])))
+                .toList();
+    }
+
+    /** All the rows of a plan that reads only virtual tables. It closes the execution. */
+    static List<@Nullable Object[]> run(Plan plan, Execution execution) {
+        try (execution) {
+            plan.reads().forEach(read -> execution.add(read, Feed.of((Read.Virtual) read)));
+            Rows rows = execution.start(plan.finalQuery());
+            return Stream.generate(rows::next).takeWhile(Objects::nonNull).toList();
+        }
     }
 
     private static Histogram histogramOf(Feed feed) {

@@ -1,19 +1,21 @@
 package io.minitable.sql.statistics;
 
-import io.minitable.sql.statistics.TableTail.Excess;
+import java.util.List;
 
 /**
  * The bounds of a sum and of an average.
  *
  * <p>The normal interval fails on skewed values because the sample usually lacks the largest ones, and then looks both
- * low and precise. So each side is shifted for skewness, and reaches as far as the farther of two accounts of what is
- * missing. One is an {@link UnseenValue} guessed from the sample, which holds for a group whose tail is its own. The other
- * is what the {@link TableTail} has beyond the sample's extreme, which holds for outliers that leave no sign.
+ * low and precise. So each side is shifted for skewness, and reaches as far as the farthest of three accounts of what is
+ * missing. The {@link GroupTail} is what the source is known to have beyond the sample's extreme, in the group itself. A
+ * group may be too small to show in that, and so is also allowed its share of the {@link TableTail}, and an {@link
+ * UnseenValue} that is guessed from its own values.
  *
  * @param fraction of the rows that are sampled
  * @param table the tail of the side that is asked for
+ * @param group likewise, beyond the largest value for an average, and beyond that and zero for a sum
  */
-public record Amounts(Moments values, double fraction, TableTail table) {
+public record Amounts(Moments values, double fraction, TableTail table, GroupTail group) {
     private static final double SKEW_SHIFT = 0.75;
 
     /** A side with no tail is drawn in further when values are few, or it would hardly ever be wrong. */
@@ -55,11 +57,15 @@ public record Amounts(Moments values, double fraction, TableTail table) {
         double step = isLowOpen && values.max() <= 0 ? 0 : values.above();
         double spread = (isLowOpen ? ONE_SIDED_Z : Bounds.Z) * Math.sqrt(values.variance());
         double reach = ownReach(spread, values.centralSkew(), values.max(), step, unseenInAverage(step));
-        Excess excess = table.beyond(values.max(), count, fraction);
-        if (excess.total() > values.above()) {
-            reach = Math.max(reach, tableReach(excess, values.variance(), values.centralSkew()));
+        Excess own = group.beyond(values.max(), fraction);
+        // The group's own excess is spread over all its rows, which may be fewer than the sample suggests.
+        double dilution = count / (Counts.bounds(count, fraction).low() * fraction) - 1;
+        for (Excess excess : List.of(
+                table.beyond(values.max(), count, fraction),
+                own.with(Math.pow(own.total() * dilution / Bounds.Z, 2)))) {
+            reach = Math.max(reach, reachWith(excess, values.above(), values.variance(), values.centralSkew()));
         }
-        return Math.min(values.mean() + Math.sqrt(1 - fraction) * reach / count, ceiling());
+        return Math.min(values.mean() + reach / count, ceiling());
     }
 
     /** Values that are all the same, as of a flag that is nearly always set, say nothing of how far others may lie. */
@@ -74,40 +80,54 @@ public record Amounts(Moments values, double fraction, TableTail table) {
         double step = Math.max(0, values.max());
         double spread = Bounds.Z * Math.sqrt(values.squares());
         double reach = ownReach(spread, skew, step, step, UnseenValue.IN_SUM.addition(values, step));
-        Excess excess = table.beyond(step, values.count(), fraction);
-        if (excess.total() > step) {
-            // Each sampled row brings its share of the excess, and the number of rows is a matter of chance too.
-            double perRow = excess.total() / values.count();
-            double variance = values.squares() + perRow * (2 * values.sum() + excess.total());
-            reach = Math.max(reach, tableReach(excess, Math.max(0, variance), skew));
-        }
-        return (values.sum() + Math.sqrt(1 - fraction) * reach) / fraction;
+        Excess share = table.beyond(step, values.count(), fraction);
+        // Each sampled row brings its share of the excess, and the number of rows is a matter of chance too.
+        double variance = values.squares() + share.total() / values.count() * (2 * values.sum() + share.total());
+        reach = Math.max(reach, reachWith(share, step, Math.max(0, variance), skew));
+        reach = Math.max(reach, reachWith(group.beyond(step, fraction), step, values.squares(), skew));
+        return (values.sum() + reach) / fraction;
     }
 
     /** How far above the sample's total the truth may lie, if its values reach the edge, where one adds the step. */
     private double ownReach(double spread, double skew, double edge, double step, double unseen) {
-        double headroom = Math.max(0, ceiling() - edge);
-        // A ceiling limits the unseen value, unless all the values lie at it and so leave nothing to scale it by.
-        double possible =
-                headroom > 0 || step > 0 ? Math.min(unseen, LACKING * headroom + UNDERCOUNTED * step) : unseen;
+        double possible = limited(unseen, ceiling(), edge, step);
+        double byTail = limited(possible, Math.max(table.certainFrom(), group.largest()), edge, step);
+        // A limit that dwarfs all the values tells less than an open side does.
+        if (Double.isFinite(possible) || byTail <= values.magnitudes()) {
+            possible = byTail;
+        }
         double shiftWeight = step > 0 ? 1 : 1 + BARE_SIDE_SHIFT / Math.sqrt(Math.max(1, values.nonZero()));
-        return Math.max(0, Math.hypot(spread, possible) + shiftWeight * SKEW_SHIFT * skew);
+        return Math.sqrt(1 - fraction) * Math.max(0, Math.hypot(spread, possible) + shiftWeight * SKEW_SHIFT * skew);
     }
 
-    /** The same, if the group is like the table. It counts only for an excess above the step, which the other allows for. */
-    private static double tableReach(Excess excess, double variance, double skew) {
-        return excess.total() + Bounds.Z * Math.sqrt(variance + excess.variance()) + SKEW_SHIFT * skew;
+    /** A ceiling limits the unseen value, unless all the values lie at it and so leave nothing to scale it by. */
+    private static double limited(double unseen, double ceiling, double edge, double step) {
+        double headroom = Math.max(0, ceiling - edge);
+        return headroom > 0 || step > 0 ? Math.min(unseen, LACKING * headroom + UNDERCOUNTED * step) : unseen;
+    }
+
+    /**
+     * The values cut off at the sample's extreme have a normal error, and the excess comes on top. It counts only above the
+     * step, which the group's own reach allows for.
+     */
+    private double reachWith(Excess excess, double step, double variance, double skew) {
+        if (excess.total() <= step) {
+            return 0;
+        }
+        return excess.total()
+                + Bounds.Z * Math.sqrt((1 - fraction) * variance + excess.variance())
+                + Math.sqrt(1 - fraction) * SKEW_SHIFT * skew;
     }
 
     /** A group may have a value that a smaller survey lacks. */
     private double ceiling() {
         double ceiling = table.ceiling(values.count());
-        return ceiling >= values.max() ? ceiling : Double.POSITIVE_INFINITY;
+        return ceiling >= values.max() ? Math.max(ceiling, group.largest()) : Double.POSITIVE_INFINITY;
     }
 
     /** Whether the table gives no reason to expect positive values in a group that shows none. */
     private boolean staysBelowZero() {
-        return table.beyond(0, values.count(), fraction).total() == 0;
+        return group.largest() <= 0 && table.beyond(0, values.count(), fraction).total() == 0;
     }
 
     /** The operator would turn zero into a negative zero, which clients print with its sign. */
@@ -116,6 +136,6 @@ public record Amounts(Moments values, double fraction, TableTail table) {
     }
 
     private Amounts mirrored() {
-        return new Amounts(values.mirrored(), fraction, table);
+        return new Amounts(values.mirrored(), fraction, table, group);
     }
 }

@@ -8,18 +8,22 @@ import java.util.stream.DoubleStream;
  * The upper end of a column over its whole table, from which a group learns what its own few rows lack.
  *
  * <p>It is a short list of numbers, so that it can be passed to a function in SQL: how many values were surveyed, a
- * ceiling for them, and the means of the largest one, the next one, the next two, the next four and so on.
+ * ceiling for them, the size from which a {@link GroupTail} has every value, and the means of the largest one, the next one, the next two, the next four and so on.
  */
 public final class TableTail {
-    static final TableTail UNKNOWN = new TableTail(new double[] {0, Double.POSITIVE_INFINITY});
+    static final TableTail UNKNOWN =
+            new TableTail(new double[] {0, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY});
 
-    private static final int FIRST_MEAN = 2;
+    private static final int FIRST_MEAN = 3;
 
     /** A group that lacks more expected values than this is taken to differ from the table, and borrows nothing. */
     private static final double MOST_EXPECTED = 10;
 
     /** Values are left out if the group has so few of them in the source that a 95% interval need not reach them. */
     private static final double FEWEST_IN_SOURCE = 0.04;
+
+    /** A group's own tail speaks for itself from the value on of which it should have so many. */
+    private static final double SEEN_IN_TAIL = 5;
 
     /** A survey knows a ceiling better than the group does only if it has this many times the values. */
     private static final double MUCH_LARGER = 10;
@@ -29,18 +33,14 @@ public final class TableTail {
 
     private final double[] numbers;
 
-    /** By how much a sample's values would exceed some edge, in total, and the variance of that knowledge. */
-    record Excess(double total, double variance) {
-        static final Excess NONE = new Excess(0, 0);
-    }
-
     /** Takes back what {@link #numbers} gave, or none for a column that was not surveyed. */
     public static TableTail of(double[] numbers) {
         return numbers.length == 0 ? UNKNOWN : new TableTail(numbers);
     }
 
-    static TableTail of(double values, double ceiling, DoubleUnaryOperator sumOfLargest) {
-        DoubleStream.Builder numbers = DoubleStream.builder().add(values).add(ceiling);
+    static TableTail of(double values, double ceiling, double certainFrom, DoubleUnaryOperator sumOfLargest) {
+        DoubleStream.Builder numbers =
+                DoubleStream.builder().add(values).add(ceiling).add(certainFrom);
         for (double from = 0; from < values; from = endOfRanks(from, values)) {
             double to = endOfRanks(from, values);
             numbers.add((sumOfLargest.applyAsDouble(to) - sumOfLargest.applyAsDouble(from)) / (to - from));
@@ -61,25 +61,35 @@ public final class TableTail {
         return values() >= MUCH_LARGER * count ? numbers[1] : Double.POSITIVE_INFINITY;
     }
 
-    /** What a group lacks whose sampled values all lie at or below the edge, if it may be like the table. */
+    /** What a group lacks whose sampled values all lie at or below the edge, if it may be like the table, but for what its own tail would show. */
     Excess beyond(double edge, double count, double fraction) {
         double share = count / values();
         double total = 0;
         double squares = 0;
         double from = 0;
+        double seen = 0;
         for (int i = FIRST_MEAN; i < numbers.length && numbers[i] > edge + ROUNDING * Math.abs(edge); i++) {
             double to = endOfRanks(from, values());
             if (to * share > MOST_EXPECTED) {
                 return Excess.NONE;
             }
             double expected = Math.max(0, to * share - Math.max(from * share, FEWEST_IN_SOURCE * fraction));
-            double excess = numbers[i] - edge;
-            total += expected * excess;
-            squares += expected * excess * excess;
+            double chance = Math.pow(Math.min(1, Math.abs(numbers[i]) / certainFrom()), 2);
+            seen += expected / fraction * chance;
+            if (chance < 1 && seen < SEEN_IN_TAIL) {
+                double excess = numbers[i] - edge;
+                total += expected * excess;
+                squares += expected * excess * excess;
+            }
             from = to;
         }
         // Chance decides how many such values the group has in the source, and how many the survey found.
         return total == 0 ? Excess.NONE : new Excess(total, squares * (fraction + share));
+    }
+
+    /** A group has no value above this but those that its own tail shows. */
+    double certainFrom() {
+        return numbers[2];
     }
 
     private double values() {

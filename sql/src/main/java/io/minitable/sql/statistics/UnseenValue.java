@@ -10,7 +10,7 @@ package io.minitable.sql.statistics;
 record UnseenValue(
         double base, double few, double size, double rootLean, double lean, double sizeAndLean, double fewAndLean) {
     static final UnseenValue IN_SUM = new UnseenValue(0.97, 3.45, 0, 0.42, 1.26, 1.29, -1.33);
-    static final UnseenValue IN_AVERAGE = new UnseenValue(0.38, 3.6, 0.44, 1.56, 0.55, 0, 1.58);
+    static final UnseenValue IN_AVERAGE = new UnseenValue(0.28, 3.6, 0.44, 1.56, 0.55, 0, 1.58);
 
     private static final int LEAST_VALUES = 3;
     private static final double DWARFS = 5.5;

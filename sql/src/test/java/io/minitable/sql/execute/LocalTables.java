@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -15,7 +16,9 @@ import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.RowBatch;
+import io.minitable.protocol.TailRow;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.TailRows;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
@@ -23,8 +26,11 @@ import io.minitable.sql.bind.FixedNamespace;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.Estimates;
+import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.Formula;
+import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.Rounds;
@@ -34,6 +40,7 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.nio.file.Path;
@@ -42,11 +49,11 @@ import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -61,6 +68,8 @@ final class LocalTables implements AutoCloseable {
     private final Engine engine;
     private final Map<String, Stored> tables = new LinkedHashMap<>();
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
+    private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
+    private Rate surveyRate = Rate.WHOLE;
     private long rowsShipped;
 
     private record Stored(Table.Stored table, TreeMap<Key, List<@Nullable Object>> rows) {}
@@ -94,9 +103,42 @@ final class LocalTables implements AutoCloseable {
                 false);
     }
 
-    /** Surveys see all the rows. */
+    /** With the tails and surveys that its bounds ask for. */
     PreparedQuery surveyed(String sql, @Nullable String rate, int parts) {
-        return new Surveyor(_ -> Rate.WHOLE).inform(prepare(sql, rate), read -> partial(read, parts));
+        PreparedQuery query = prepare(sql, rate);
+        return new Surveyor(_ -> surveyRate)
+                .inform(query, tails(query), read -> partial(read, parts), this::runLocally);
+    }
+
+    /** Makes surveys read a sample, as on a cluster. */
+    void surveyAt(String rate) {
+        surveyRate = Rate.parse(rate);
+    }
+
+    List<@Nullable Object[]> runLocally(Plan plan) {
+        return Surveyor.run(plan, new Execution(engine, new Cancellation(), () -> {}));
+    }
+
+    Map<StoredColumn, ColumnTail> tails(PreparedQuery query) {
+        return query.estimates().inquiry().columns().stream()
+                .collect(toMap(column -> column, column -> tails.computeIfAbsent(column, this::tail)));
+    }
+
+    private ColumnTail tail(StoredColumn column) {
+        TableSchema schema = column.table().schema();
+        List<TailRow> rows = new ArrayList<>();
+        requireNonNull(tables.get(column.table().name())).rows.forEach((key, row) -> {
+            double size = row.get(column.position()) instanceof Number value ? Math.abs(value.doubleValue()) : 0;
+            if (size > 0 && Double.isFinite(size)) {
+                rows.add(TailRow.newBuilder()
+                        .setKey(key.toByteString())
+                        .setValue(schema.valueOf(row.subList(0, row.size() - 1)))
+                        .setSize(size)
+                        .setPriority(TailRows.priority(size, key.hash()))
+                        .build());
+            }
+        });
+        return ColumnTail.of(schema, TailRows.thinned(rows, TailRows.MAX_BYTES));
     }
 
     BoundQuery bind(String sql) {
@@ -108,7 +150,10 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<List<@Nullable Object>> run(String sql, @Nullable String rate, int parts) {
-        PreparedQuery query = surveyed(sql, rate, parts);
+        return run(surveyed(sql, rate, parts), parts);
+    }
+
+    List<List<@Nullable Object>> run(PreparedQuery query, int parts) {
         Plan plan = query.plan((_, _) -> parts == 1, 1L);
         rowsShipped = 0;
         return execute(
@@ -137,7 +182,7 @@ final class LocalTables implements AutoCloseable {
             return new Relation.Raw(reads.getLast().name(), scan.columns());
         });
         var query = new PreparedQuery(
-                new Estimates(relation, false, Set.of(), List.of(), List.of()),
+                Estimates.of(Values.ONE_ROW, bound.variables(), Rate.WHOLE, _ -> false, Findings.NONE),
                 new ExactDigits(relation, List.of(), false),
                 bound.variables(),
                 new Origins(Map.of()),

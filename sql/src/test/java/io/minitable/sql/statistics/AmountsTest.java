@@ -36,7 +36,8 @@ class AmountsTest {
         return new Amounts(
                 Population.moments(values),
                 FRACTION,
-                Population.histogram(table).upperTail());
+                Population.histogram(table).upperTail(),
+                GroupTail.NONE);
     }
 
     @Test
@@ -46,8 +47,8 @@ class AmountsTest {
             double[] values = draw(1 + random.nextInt(40), random);
             Moments moments = Population.moments(values);
             Histogram table = Population.histogram(draw(random.nextInt(1_000), random));
-            var lower = new Amounts(moments, FRACTION, table.lowerTail());
-            var upper = new Amounts(moments, FRACTION, table.upperTail());
+            var lower = new Amounts(moments, FRACTION, table.lowerTail(), GroupTail.NONE);
+            var upper = new Amounts(moments, FRACTION, table.upperTail(), GroupTail.NONE);
             assertThat(moments.sum() / FRACTION).as(Arrays.toString(values)).isBetween(lower.sumLow(), upper.sumHigh());
             assertThat(moments.mean()).as(Arrays.toString(values)).isBetween(lower.averageLow(), upper.averageHigh());
         }
@@ -56,7 +57,7 @@ class AmountsTest {
     @Test
     void frequentOutliersWidenABoundAndOneGiantThatTheGroupHardlyHasDoesNot() {
         double[] values = digitsAnd(18, 0, 0);
-        double clean = group(values, digitsAnd(100_000, 1, 10)).sumHigh();
+        double clean = group(values, digitsAnd(100_000, 1, 20)).sumHigh();
         assertThat(group(values, digitsAnd(100_000, 1, 1e9)).sumHigh()).isEqualTo(clean);
         assertThat(group(values, digitsAnd(100_000, 200, 1e5)).sumHigh()).isGreaterThan(10 * clean);
     }

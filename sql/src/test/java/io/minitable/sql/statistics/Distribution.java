@@ -7,6 +7,8 @@ import static java.lang.Math.pow;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A kind of column. */
 record Distribution(String name, ToDoubleFunction<RandomGenerator> values) {
@@ -81,6 +83,23 @@ record Distribution(String name, ToDoubleFunction<RandomGenerator> values) {
                     "two giants in the million",
                     random -> exp(0.5 * random.nextGaussian()) * rarely(random, 500_000, 2_000)));
 
+    /** Amounts that were written down with the tablets' tails, and to which nothing was fitted. */
+    static final List<Distribution> FRESH = List.of(
+            new Distribution(
+                    "1 row in 50,000 is 100,000 times larger",
+                    random -> random.nextExponential() * rarely(random, 50_000, 100_000)),
+            new Distribution(
+                    "two kinds of outlier",
+                    random -> random.nextDouble(1, 2) * rarely(random, 300, 30) * rarely(random, 20_000, 8_000)),
+            new Distribution("Pareto α=0.8", random -> pareto(random, 0.8)),
+            new Distribution("Cauchy around 20", random -> 20 + random.nextGaussian() / random.nextGaussian(0, 1)),
+            new Distribution(
+                    "prices, 1 in 2,000 a placeholder",
+                    random -> random.nextInt(2_000) == 0 ? 999_999 : floor(exp(random.nextGaussian(5, 0.8)))),
+            new Distribution(
+                    "ratings, 1 in 10,000 mistyped", random -> (1 + random.nextInt(5)) * rarely(random, 10_000, 1_111)),
+            new Distribution("gamma, shape 0.2", random -> random.nextExponential() * pow(random.nextDouble(), 5)));
+
     /** Values to be counted. The last four were held out like the amounts above. */
     static final List<Distribution> LABELS = List.of(
             new Distribution("200 countries", random -> floor(pow(200, random.nextDouble()))),
@@ -101,7 +120,10 @@ record Distribution(String name, ToDoubleFunction<RandomGenerator> values) {
                     random -> random.nextBoolean() ? random.nextLong() : random.nextInt(50_000)));
 
     static Distribution named(String name) {
-        return SEEN.stream().filter(seen -> seen.name.equals(name)).findFirst().orElseThrow();
+        return Stream.concat(SEEN.stream(), HELD_OUT.stream())
+                .filter(known -> known.name.equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static double rarely(RandomGenerator random, int oneIn, double factor) {
@@ -114,6 +136,12 @@ record Distribution(String name, ToDoubleFunction<RandomGenerator> values) {
 
     Population population() {
         return new Population(name.hashCode(), values);
+    }
+
+    List<Population> otherPopulations(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> new Population(name.hashCode() + number, values))
+                .toList();
     }
 
     @Override

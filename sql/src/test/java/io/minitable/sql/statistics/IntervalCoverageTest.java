@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.commons.math3.distribution.BinomialDistribution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,17 +24,7 @@ class IntervalCoverageTest {
     private static final List<Integer> SAMPLED_ROWS = List.of(10, 100, 300, 1_000, 10_000);
     private static final List<Integer> SAMPLED_LABELS = List.of(100, 1_000, 10_000, 100_000);
 
-    private record Tails(TableTail lower, TableTail upper) {
-        static Tails of(Histogram histogram) {
-            return new Tails(histogram.lowerTail(), histogram.upperTail());
-        }
-
-        static Tails of(Sample sample, Population population) {
-            return of(Population.histogram(sample.valuesOf(population)));
-        }
-    }
-
-    /** Measures one row of a table, and returns the misses that are not known. */
+    /** Measures one row of a table, and returns the misses that are not known, and the known ones that are gone. */
     private static List<String> unknownMisses(
             String row, List<Integer> sizes, double truth, Function<Sample, Trial> estimator) {
         List<Measurement> cells = sizes.stream()
@@ -44,11 +33,9 @@ class IntervalCoverageTest {
         System.out.println(cells.stream().map(Measurement::toString).collect(joining(" | ", "| " + row + " | ", " |")));
         List<String> unknown = new ArrayList<>();
         for (int i = 0; i < sizes.size(); i++) {
-            for (Measurement.Miss miss : cells.get(i).misses()) {
-                if (!KnownMisses.has(row, sizes.get(i), miss)) {
-                    unknown.add("%s, %d rows, is %s: %s".formatted(row, sizes.get(i), miss, cells.get(i)));
-                }
-            }
+            Measurement cell = cells.get(i);
+            KnownMisses.surprises(row, sizes.get(i), cell.misses())
+                    .forEach(surprise -> unknown.add(surprise + ": " + cell));
         }
         return unknown;
     }
@@ -77,90 +64,50 @@ class IntervalCoverageTest {
     @ParameterizedTest
     @FieldSource("io.minitable.sql.statistics.Distribution#SEEN")
     @FieldSource("io.minitable.sql.statistics.Distribution#HELD_OUT")
+    @FieldSource("io.minitable.sql.statistics.Distribution#FRESH")
     void sumsAndAveragesMeetTheTarget(Distribution distribution) {
         Population population = distribution.population();
-        List<Tails> surveys = Sample.LARGEST.stream()
-                .map(largest -> Tails.of(largest, population))
-                .toList();
-        List<String> sums = unknownMisses(
-                "sum, " + distribution,
-                SAMPLED_ROWS,
-                population.sum(),
-                sample -> sum(
-                        Population.moments(sample.valuesOf(population)), sample.fraction, surveys.get(sample.largest)));
-        List<String> averages = unknownMisses(
-                "avg, " + distribution,
-                SAMPLED_ROWS,
-                population.sum() / Population.ROWS,
-                sample -> average(
-                        Population.moments(sample.valuesOf(population)), sample.fraction, surveys.get(sample.largest)));
-        assertThat(List.of(sums, averages)).allMatch(List::isEmpty);
-    }
-
-    /** A result that rests on all of the largest sample learns nothing from a survey. */
-    @ParameterizedTest
-    @FieldSource("io.minitable.sql.statistics.Distribution#SEEN")
-    @FieldSource("io.minitable.sql.statistics.Distribution#HELD_OUT")
-    void sumsWithNoSurveyMeetTheTargetUnlessOutliersLeaveNoSign(Distribution distribution) {
-        Population population = distribution.population();
-        var none = new Tails(TableTail.UNKNOWN, TableTail.UNKNOWN);
-        assertThat(unknownMisses(
-                        "sum with no survey, " + distribution,
-                        SAMPLED_ROWS,
-                        population.sum(),
-                        sample -> sum(Population.moments(sample.valuesOf(population)), sample.fraction, none)))
-                .isEmpty();
+        var source = new Source(population, List.of());
+        assertThat(List.of(
+                        unknownMisses("sum, " + distribution, SAMPLED_ROWS, population.sum(), source::sum),
+                        unknownMisses(
+                                "avg, " + distribution,
+                                SAMPLED_ROWS,
+                                population.sum() / Population.ROWS,
+                                source::average),
+                        unknownMisses(
+                                "sum with no larger sample, " + distribution,
+                                SAMPLED_ROWS,
+                                population.sum(),
+                                source::sumOfLargestSample)))
+                .allMatch(List::isEmpty);
     }
 
     /** The group has a fifth of the table's rows. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-        lognormal σ=2;                    uniform
-        Pareto α=1.3;                     exponential
-        1 row in 500 is 100 times larger; exponential
-        exponential;                      1 row in 500 is 100 times larger
-        exponential;                      lognormal σ=2
+        lognormal σ=2;                        uniform
+        Pareto α=1.3;                         exponential
+        1 row in 500 is 100 times larger;     exponential
+        1 row in 5,000 is 2,000 times larger; exponential
+        1 row in 400 is a large refund;       lognormal σ=1
+        two giants in the million;            lognormal σ=1
+        exponential;                          1 row in 500 is 100 times larger
+        exponential;                          1 row in 5,000 is 2,000 times larger
+        exponential;                          lognormal σ=2
         """)
     void sumsOfAGroupUnlikeTheRestOfItsTable(String groupName, String restName) {
         Population group = Distribution.named(groupName).population();
-        Population rest = Distribution.named(restName).population();
-        List<Tails> surveys = Sample.LARGEST.stream()
-                .map(largest -> Stream.concat(
-                                Population.histogram(largest.valuesOf(group)).bins().stream(),
-                                Population.histogram(largest.valuesOf(rest)).bins().stream()
-                                        .map(bin -> new Histogram.Bin(bin.outerEdge(), 4 * bin.count(), 4 * bin.sum())))
-                        .toList())
-                .map(bins -> Tails.of(new Histogram(bins)))
-                .toList();
-        assertThat(unknownMisses(
-                        "sum, " + groupName + ", among " + restName,
-                        SAMPLED_ROWS,
-                        group.sum(),
-                        sample -> sum(
-                                Population.moments(sample.valuesOf(group)),
-                                sample.fraction,
-                                surveys.get(sample.largest))))
-                .isEmpty();
-    }
-
-    private static Trial sum(Moments values, double fraction, Tails table) {
-        return new Trial(
-                values.sum() / fraction,
-                new Bounds(
-                        new Amounts(values, fraction, table.lower).sumLow(),
-                        new Amounts(values, fraction, table.upper).sumHigh()),
-                Math.sqrt(values.squares()) / fraction);
-    }
-
-    private static Trial average(Moments values, double fraction, Tails table) {
-        double mean = values.sum() / values.count();
-        double variance = (values.squares() - mean * values.sum()) / (values.count() - 1);
-        return new Trial(
-                mean,
-                new Bounds(
-                        new Amounts(values, fraction, table.lower).averageLow(),
-                        new Amounts(values, fraction, table.upper).averageHigh()),
-                Math.sqrt(variance / values.count()));
+        var source = new Source(group, Distribution.named(restName).otherPopulations(4));
+        String row = groupName + ", among " + restName;
+        assertThat(List.of(
+                        unknownMisses("sum, " + row, SAMPLED_ROWS, group.sum(), source::sum),
+                        unknownMisses(
+                                "sum with no larger sample, " + row,
+                                SAMPLED_ROWS,
+                                group.sum(),
+                                source::sumOfLargestSample)))
+                .allMatch(List::isEmpty);
     }
 
     @ParameterizedTest
@@ -199,8 +146,7 @@ class IntervalCoverageTest {
     void anAverageOfValuesFarFromZeroKeepsASaneInterval() {
         var population = new Population(1, random -> random.nextDouble(1.8e15, 1.8e15 + 1e6));
         Sample sample = Sample.many(1e-3).getFirst();
-        Tails table = Tails.of(Sample.LARGEST.get(sample.largest), population);
-        Trial trial = average(Population.moments(sample.valuesOf(population)), sample.fraction, table);
+        Trial trial = new Source(population, List.of()).average(sample);
         assertThat(trial.bounds().width()).isBetween(1e3, 1e5);
     }
 }

@@ -35,7 +35,8 @@ record Measurement(double coverage, double open, double error, double normalCove
     record Trial(double estimate, Bounds bounds, double standardError) {}
 
     static Measurement of(double fraction, double truth, Function<Sample, Trial> estimator) {
-        List<Trial> trials = Sample.many(fraction).stream().map(estimator).toList();
+        List<Trial> trials =
+                Sample.many(fraction).parallelStream().map(estimator).toList();
         return new Measurement(
                 share(trials, trial -> trial.bounds.holds(truth)),
                 share(trials, trial -> Double.isInfinite(trial.bounds.width())),

@@ -43,24 +43,23 @@ final class Population {
         return picked;
     }
 
+    double[] values() {
+        return values;
+    }
+
     /** What shards answer to a survey. */
     static Histogram histogram(double[] sorted) {
         List<Histogram.Bin> bins = new ArrayList<>();
         for (int start = 0, end = 0; start < sorted.length; start = end) {
-            double edge = outerEdge(sorted[start]);
+            double edge = Histogram.Bin.of(sorted[start], 1).outerEdge();
+            double top = edge >= 0 ? edge : Math.nextDown(edge / Math.pow(2, 1.0 / Histogram.BINS_PER_OCTAVE));
             double sum = 0;
-            for (; end < sorted.length && outerEdge(sorted[end]) == edge; end++) {
-                sum += sorted[end];
-            }
+            do {
+                sum += sorted[end++];
+            } while (end < sorted.length && sorted[end] <= top);
             bins.add(new Histogram.Bin(edge, end - start, sum));
         }
         return new Histogram(bins);
-    }
-
-    private static double outerEdge(double value) {
-        double octaves = Math.log(Math.abs(value)) / Math.log(2);
-        return Math.signum(value)
-                * Math.pow(2, Math.ceil(Histogram.BINS_PER_OCTAVE * octaves) / Histogram.BINS_PER_OCTAVE);
     }
 
     static Moments moments(double[] sorted) {

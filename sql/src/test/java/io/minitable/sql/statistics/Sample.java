@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** A Bernoulli sample of a population's rows. As in a table, it lies within a largest one, which has a tenth of them. */
 final class Sample {
-    private static final double LARGEST_FRACTION = 0.1;
+    static final double LARGEST_FRACTION = 0.1;
     private static final int MOST_TRIALS = 4_000;
     private static final int ROWS_TO_DRAW = 10_000_000;
     private static final long SEED = 5_813;

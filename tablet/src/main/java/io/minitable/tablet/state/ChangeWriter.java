@@ -26,8 +26,10 @@ final class ChangeWriter {
     private final TabletRecord tablet;
     private final RowsBefore stored;
     private final ChangeTail tail;
+    private final Consumer<List<Change>> watcher;
 
-    ChangeWriter(Store store, TabletRecord tablet, RowsBefore stored, ChangeTail tail) {
+    ChangeWriter(Store store, TabletRecord tablet, RowsBefore stored, ChangeTail tail, Consumer<List<Change>> watcher) {
+        this.watcher = watcher;
         this.store = store;
         this.tablet = tablet;
         this.stored = stored;
@@ -93,6 +95,7 @@ final class ChangeWriter {
                 tail.add(change);
             }
         }
+        watcher.accept(changes);
         if (!left.isEmpty()) {
             batch.put(
                     Space.STATE,

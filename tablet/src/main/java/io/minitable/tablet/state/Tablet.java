@@ -25,6 +25,7 @@ import io.minitable.tablet.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class Tablet {
     private long lastWrite;
     private long unchangedSince;
     private TabletOverrun overrun;
+    private Consumer<List<Change>> watcher = _ -> {};
 
     /**
      * The outcome of one entry.
@@ -71,7 +73,7 @@ public final class Tablet {
     static Tablet open(Store store, TabletRecord record, TabletProgress progress) {
         RetryRecords retries = RetryRecords.load(store, record.getTabletId(), progress.getRetryHorizon());
         var tail = new ChangeTail(progress.getLast());
-        new ChangeWriter(store, record, new RowsBefore(store, record, List.of()), tail).recover();
+        new ChangeWriter(store, record, new RowsBefore(store, record, List.of()), tail, _ -> {}).recover();
         return new Tablet(store, record, progress, retries, tail);
     }
 
@@ -102,7 +104,7 @@ public final class Tablet {
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged = branched || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
-        new ChangeWriter(store, before, stored, tail).write(writes, batch -> {
+        new ChangeWriter(store, before, stored, tail, watcher).write(writes, batch -> {
             if (recordChanged) {
                 saveRecord(batch);
             }
@@ -182,6 +184,11 @@ public final class Tablet {
                         .build(),
                 retries.copy(),
                 tail.copy());
+    }
+
+    /** Hands all later changes to the watcher, in order, in place of the last one. It must be quick. */
+    public void watch(Consumer<List<Change>> replacement) {
+        watcher = replacement;
     }
 
     public boolean canSplitAt(Key key) {

@@ -1,0 +1,57 @@
+package io.minitable.rpc;
+
+import static java.util.Comparator.comparingDouble;
+
+import io.minitable.protocol.TailRow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Priority sampling of a column's rows by the square of their size. The largest are kept for certain and the others by a
+ * known chance, so what is kept shows without bias how much of the tail any filter or group has. Samples of separate key
+ * ranges merge by being put together, and thinned again.
+ */
+public final class TailRows {
+    /** What a column's tail may take, on one tablet server or on a gateway: 4,096 short rows. */
+    public static final int MAX_BYTES = 1 << 20;
+
+    private static final int LEAST_ROW_BYTES = 256;
+
+    /** Odd, and so it spreads the hashes of any sample's rows over the whole range. */
+    private static final long MIXER = 0x9E3779B97F4A7C15L;
+
+    private TailRows() {}
+
+    /** A row draws the same number for all its columns, so its chance to be in any of their tails is the highest one. */
+    public static double priority(double size, long keyHash) {
+        return size / Math.sqrt((((keyHash * MIXER) >>> 11) + 1) * 0x1p-53);
+    }
+
+    public static double chance(TailRow row) {
+        return Math.pow(Math.min(1, row.getSize() / row.getThreshold()), 2);
+    }
+
+    public static int bytes(TailRow row) {
+        return Math.max(LEAST_ROW_BYTES, row.getKey().size() + row.getValue().size());
+    }
+
+    /** The rows of the highest priority that fit, and at least one. The first to be left out is their new threshold. */
+    public static List<TailRow> thinned(Collection<TailRow> rows, long maxBytes) {
+        List<TailRow> sorted = new ArrayList<>(rows);
+        sorted.sort(comparingDouble(TailRow::getPriority).reversed());
+        long bytes = 0;
+        for (int i = 0; i < sorted.size(); i++) {
+            bytes += bytes(sorted.get(i));
+            if (bytes > maxBytes && i > 0) {
+                double threshold = sorted.get(i).getPriority();
+                return sorted.subList(0, i).stream()
+                        .map(row -> row.toBuilder()
+                                .setThreshold(Math.max(row.getThreshold(), threshold))
+                                .build())
+                        .toList();
+            }
+        }
+        return sorted;
+    }
+}

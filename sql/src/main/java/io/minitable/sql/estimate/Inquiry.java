@@ -1,0 +1,56 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.statistics.Histogram;
+import io.minitable.sql.tree.Relation.Scan;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * What the bounds of one query ask about the outliers of its tables. A query is rewritten once to learn the questions, and
+ * again with the {@link Findings}.
+ */
+public final class Inquiry {
+    private final Findings findings;
+    private final Predicate<Scan> isSampled;
+    private final Set<StoredColumn> columns = new LinkedHashSet<>();
+    private final Set<Survey> surveys = new LinkedHashSet<>();
+
+    Inquiry(Findings findings, Predicate<Scan> isSampled) {
+        this.findings = findings;
+        this.isSampled = isSampled;
+    }
+
+    /** The columns whose tails were asked for. */
+    public List<StoredColumn> columns() {
+        return List.copyOf(columns);
+    }
+
+    public List<Survey> surveys() {
+        return List.copyOf(surveys);
+    }
+
+    Findings findings() {
+        return findings;
+    }
+
+    boolean isSampled(Scan scan) {
+        return isSampled.test(scan);
+    }
+
+    Optional<ColumnTail> tail(StoredColumn column) {
+        columns.add(column);
+        return Optional.ofNullable(findings.tails().get(column));
+    }
+
+    Optional<Histogram> histogram(Survey survey) {
+        surveys.add(survey);
+        return Optional.ofNullable(findings.histograms().get(survey));
+    }
+
+    boolean lacksTails() {
+        return !findings.tails().keySet().containsAll(columns);
+    }
+}

@@ -1,0 +1,101 @@
+package io.minitable.tablet.tail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.TailRow;
+import io.minitable.rpc.TailRows;
+import io.minitable.tablet.api.Change;
+import io.minitable.tablet.api.StoredRow;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class TabletTailTest {
+    private static final TableSchema SCHEMA = TableSchema.of(
+            List.of(
+                    Column.of("id", ColumnType.BIGINT),
+                    Column.of("note", ColumnType.TEXT),
+                    Column.of("amount", ColumnType.DOUBLE)),
+            "id");
+    private static final int AMOUNT = 2;
+
+    private final TabletTail tail = new TabletTail(SCHEMA, TailRows.MAX_BYTES / 2);
+
+    private void put(long id, String note, @Nullable Double amount) {
+        Key key = Key.of(id);
+        var row = new StoredRow(
+                key, 1, SCHEMA.valueOf(Arrays.asList(id, note, amount)).toByteArray());
+        tail.apply(new Change(key, key.hash(), 1, null, row));
+    }
+
+    private void delete(long id) {
+        tail.apply(new Change(Key.of(id), Key.of(id).hash(), 1, null, null));
+    }
+
+    @Test
+    void afterAnyChangesItHasExactlyTheRowsAboveItsThresholdAndTheyShowTheTotal() {
+        var random = new SplittableRandom(1);
+        Map<Long, Double> amounts = new HashMap<>();
+        for (int i = 0; i < 200_000; i++) {
+            long id = random.nextLong(50_000);
+            if (random.nextInt(5) == 0) {
+                delete(id);
+                amounts.remove(id);
+            } else {
+                double amount = Math.exp(random.nextGaussian()) * (random.nextBoolean() ? 1 : -1);
+                put(id, "", amount);
+                amounts.put(id, Math.abs(amount));
+            }
+        }
+        double threshold = tail.rows(AMOUNT).iterator().next().getThreshold();
+        assertThat(tail.rows(AMOUNT).stream().map(row -> Key.from(row.getKey())))
+                .hasSizeBetween(1_000, 4_096)
+                .hasSameElementsAs(amounts.keySet().stream()
+                        .filter(id ->
+                                TailRows.priority(amounts.get(id), Key.of(id).hash()) > threshold)
+                        .map(Key::of)
+                        .toList());
+        assertThat(tail.rows(AMOUNT).stream()
+                        .filter(row -> row.getSize() > 3)
+                        .mapToDouble(row -> row.getSize() / TailRows.chance(row))
+                        .sum())
+                .isCloseTo(
+                        amounts.values().stream()
+                                .mapToDouble(size -> size > 3 ? size : 0)
+                                .sum(),
+                        withinPercentage(10));
+    }
+
+    @Test
+    void itAsksForANewScanOnceTheRowsThatRaisedItsThresholdAreGone() {
+        for (long id = 0; id < 20_000; id++) {
+            put(id, "", id < 10_000 ? 1e9 : 1);
+        }
+        assertThat(tail.isDepleted()).isFalse();
+        for (long id = 0; id < 10_000; id++) {
+            put(id, "", 1.0);
+        }
+        assertThat(tail.isDepleted()).isTrue();
+    }
+
+    @Test
+    void longCellsAreOmittedAndWhatIsNoNumberIsLeftOut() {
+        put(1, "x".repeat(100_000), 7.0);
+        put(2, "", Double.NaN);
+        put(3, "", Double.NEGATIVE_INFINITY);
+        put(4, "", null);
+        TailRow row = assertThat(tail.rows(AMOUNT)).singleElement().actual();
+        assertThat(row.getOmittedList()).containsExactly(1);
+        assertThat(SCHEMA.decode(Key.from(row.getKey()), row.getValue())).containsExactly(1L, null, 7.0);
+        assertThat(tail.rows(0)).hasSize(4);
+    }
+}
