@@ -4,9 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the cells of a row, in the order of its columns. */
 interface CellSink {
-    /** Adds a BIGINT. */
-    void add(long value);
-
     /** Adds a {@link CellType raw} value. Text may also be given as its UTF-8 bytes. */
     void addRaw(CellType type, @Nullable Object raw);
 }

@@ -61,6 +61,7 @@ final class EngineErrors {
                     "([A-Za-z ]+ Error: )?Invalid result set$|TransactionContext Error: Current transaction is aborted",
                     "53200",
                     "out of memory"),
+            rule("([A-Za-z ]+ Error: )?std::bad_alloc", "53200", "out of memory"),
             rule("Invalid Input Error: Cannot change configuration", "42501"),
             rule("Invalid Input Error", "22023"),
             rule("Out of Memory Error: .*max_temp_directory_size", "53100"),

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A session has at most one open cursor: the next statement ends it. Once cancelled,
  * a session can only be closed. Closing drops its temporary tables and rolls back.
  */
-public final class EngineSession implements AutoCloseable {
+public final class EngineSession implements QuerySession {
     private static final int MAX_ROLLBACK_ATTEMPTS = 100;
     private static final Duration ROLLBACK_PAUSE = Duration.ofMillis(20);
 
@@ -115,29 +115,25 @@ public final class EngineSession implements AutoCloseable {
 
     /** All the rows of a query whose result is known to be small. */
     public List<@Nullable Object[]> queryAll(String sql) {
-        return allOf(query(sql));
-    }
-
-    /** As {@link #queryAll}, but the plan is kept. So a session must be given the same SQL each time. */
-    List<@Nullable Object[]> queryAllPrepared(String sql, List<@Nullable Object> parameters) {
-        return allOf(query(sql, parameters, () -> {
-            if (prepared == null) {
-                prepared = connection.prepareStatement(sql);
-            }
-            bind(prepared, parameters);
-            ResultSet results = prepared.executeQuery();
-            return new ResultCursor(this, results, results::close);
-        }));
-    }
-
-    private static List<@Nullable Object[]> allOf(ResultCursor cursor) {
-        try (cursor) {
+        try (ResultCursor cursor = query(sql)) {
             List<@Nullable Object[]> rows = new ArrayList<>();
             for (var row = cursor.next(); row != null; row = cursor.next()) {
                 rows.add(row);
             }
             return rows;
         }
+    }
+
+    /** As {@link #query}, but the plan is kept. So a session must be given the same SQL each time. */
+    ResultCursor queryPrepared(String sql, List<@Nullable Object> parameters) {
+        return query(sql, parameters, () -> {
+            if (prepared == null) {
+                prepared = connection.prepareStatement(sql);
+            }
+            bind(prepared, parameters);
+            ResultSet results = prepared.executeQuery();
+            return new ResultCursor(this, results, results::close);
+        });
     }
 
     /** The DuckDB types of a query's columns, without running it. */
@@ -241,12 +237,7 @@ public final class EngineSession implements AutoCloseable {
         execute("SET operator_memory_limit = '" + bytes + "B'");
     }
 
-    /** Makes the running statement, and any later one, fail with 57014. */
-    public void cancel() {
-        cancel(SqlState.QUERY_CANCELED.error("canceling statement due to user request"));
-    }
-
-    /** Makes the running statement, and any later one, fail with {@code reason}. */
+    @Override
     public void cancel(MinitableException reason) {
         interrupter.stop(reason);
     }

@@ -49,7 +49,7 @@ final class JavaValues {
         return elements;
     }
 
-    private static String elementOf(String listType) {
+    static String elementOf(String listType) {
         return listType.substring(0, listType.lastIndexOf('['));
     }
 
@@ -110,7 +110,11 @@ final class JavaValues {
         };
     }
 
-    private static int scaleOf(String decimalType) {
+    static int precisionOf(String decimalType) {
+        return Integer.parseInt(decimalType.substring(decimalType.indexOf('(') + 1, decimalType.indexOf(',')));
+    }
+
+    static int scaleOf(String decimalType) {
         return Integer.parseInt(decimalType
                 .substring(decimalType.indexOf(',') + 1, decimalType.length() - 1)
                 .strip());

@@ -1,5 +1,6 @@
 package io.minitable.engine;
 
+import io.minitable.protocol.RowBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -74,8 +75,12 @@ public final class KeptPlans {
             this.session = session;
         }
 
-        public List<@Nullable Object[]> run(LoneRow row) {
-            List<@Nullable Object[]> rows = session.queryAllPrepared(sql, row.parameters());
+        /** The rows, for {@link RowBatches#values}. */
+        public RowBatch run(LoneRow row) {
+            RowBatch rows;
+            try (ResultCursor cursor = session.queryPrepared(sql, row.parameters())) {
+                rows = cursor.nextValues(Integer.MAX_VALUE);
+            }
             hasSucceeded = true;
             return rows;
         }

@@ -67,11 +67,24 @@ public final class ResultCursor implements AutoCloseable {
 
     /** The next rows, until they pass {@code maxBytes} or {@link #exhausted} becomes true. */
     public RowBatch nextBatch(int maxBytes) {
+        return nextBatch(maxBytes, false);
+    }
+
+    /** As {@link #nextBatch}, but for {@link RowBatches#values} and not to be loaded: its lists are not text. */
+    public RowBatch nextValues(int maxBytes) {
+        return nextBatch(maxBytes, true);
+    }
+
+    private RowBatch nextBatch(int maxBytes, boolean asValues) {
         return session.call(() -> {
             var batch = new RowBatchWriter(types);
             while (batch.sizeBytes() < maxBytes && advance()) {
                 for (int i = 0; i < cells.length; i++) {
-                    batch.add(i, cells[i].read(results, i + 1));
+                    if (asValues && cells[i] == CellType.LIST) {
+                        batch.addList(i, JavaValues.read(results, i + 1, types.get(i), cells[i]));
+                    } else {
+                        batch.add(i, cells[i].read(results, i + 1));
+                    }
                 }
             }
             return batch.finish();

@@ -21,15 +21,46 @@ final class RowBatchWriter {
         this.cells = CellType.of(types);
     }
 
+    /** Adds a raw value. Text may also be given as its UTF-8 bytes. */
     void add(int column, @Nullable Object raw) {
         try {
             out.writeBoolNoTag(raw != null);
-            if (raw != null) {
+            if (raw instanceof byte[] plain) {
+                out.writeByteArrayNoTag(plain);
+            } else if (raw != null) {
                 cells[column].encode(out, raw);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        endCell(column);
+    }
+
+    /** Adds a list of Java values as its length and then a cell for each. */
+    void addList(int column, @Nullable Object list) {
+        try {
+            writeValue(types.get(column), cells[column], list);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        endCell(column);
+    }
+
+    private void writeValue(String type, CellType cell, @Nullable Object value) throws IOException {
+        out.writeBoolNoTag(value != null);
+        if (value instanceof List<?> elements) {
+            String elementType = JavaValues.elementOf(type);
+            CellType elementCell = CellType.of(elementType);
+            out.writeUInt32NoTag(elements.size());
+            for (Object element : elements) {
+                writeValue(elementType, elementCell, element);
+            }
+        } else if (value != null) {
+            cell.encode(out, JavaValues.toRaw(type, cell, value));
+        }
+    }
+
+    private void endCell(int column) {
         if (column == cells.length - 1) {
             rowCount++;
         }

@@ -14,6 +14,15 @@ public final class RowBatches {
 
     /** The rows of a batch without lists. One with lists has to be loaded into a session. */
     public static List<@Nullable Object[]> rows(RowBatch batch) {
+        return rows(batch, false);
+    }
+
+    /** The rows of a batch from {@link ResultCursor#nextValues}. */
+    public static List<@Nullable Object[]> values(RowBatch batch) {
+        return rows(batch, true);
+    }
+
+    private static List<@Nullable Object[]> rows(RowBatch batch, boolean hasLists) {
         CellType[] cells = CellType.of(batch.getTypesList());
         CodedInputStream in = batch.getCells().newCodedInput();
         List<@Nullable Object[]> rows = new ArrayList<>(batch.getRowCount());
@@ -21,7 +30,7 @@ public final class RowBatches {
             for (int row = 0; row < batch.getRowCount(); row++) {
                 @Nullable Object[] values = new Object[cells.length];
                 for (int i = 0; i < cells.length; i++) {
-                    values[i] = in.readBool() ? JavaValues.fromRaw(cells[i], cells[i].decode(in)) : null;
+                    values[i] = read(in, batch.getTypes(i), cells[i], hasLists);
                 }
                 rows.add(values);
             }
@@ -29,6 +38,23 @@ public final class RowBatches {
             throw new UncheckedIOException(e);
         }
         return rows;
+    }
+
+    private static @Nullable Object read(CodedInputStream in, String type, CellType cell, boolean hasLists)
+            throws IOException {
+        if (!in.readBool()) {
+            return null;
+        }
+        if (cell != CellType.LIST || !hasLists) {
+            return JavaValues.fromRaw(cell, cell.decode(in));
+        }
+        String elementType = JavaValues.elementOf(type);
+        CellType elementCell = CellType.of(elementType);
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (int left = in.readUInt32(); left > 0; left--) {
+            elements.add(read(in, elementType, elementCell, true));
+        }
+        return elements;
     }
 
     /** A batch of the given DuckDB types. A TIMESTAMP may also be given as an Instant. */
@@ -44,19 +70,23 @@ public final class RowBatches {
         return batch.finish();
     }
 
+    static void copyRow(CodedInputStream in, CellType[] cells, CellSink sink) throws IOException {
+        for (CellType cell : cells) {
+            if (!in.readBool()) {
+                sink.addRaw(cell, null);
+            } else {
+                sink.addRaw(cell, cell == CellType.VARCHAR ? in.readByteArray() : cell.decode(in));
+            }
+        }
+    }
+
     static void appendTo(TableWriter writer, RowBatch batch) {
         CellType[] cells = CellType.of(batch.getTypesList());
         CodedInputStream in = batch.getCells().newCodedInput();
         try {
             for (int row = 0; row < batch.getRowCount(); row++) {
                 writer.beginRow();
-                for (CellType cell : cells) {
-                    if (!in.readBool()) {
-                        writer.addRaw(cell, null);
-                    } else {
-                        writer.addRaw(cell, cell == CellType.VARCHAR ? in.readByteArray() : cell.decode(in));
-                    }
-                }
+                copyRow(in, cells, writer);
                 writer.endRow();
             }
         } catch (IOException e) {

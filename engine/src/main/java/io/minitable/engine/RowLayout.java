@@ -6,10 +6,14 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.RowBatch;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,7 @@ public final class RowLayout {
     /** A row is walked only as far as its last kept column. */
     private final int valueFieldsRead;
 
-    record Field(String name, Column column, String type, CellType cell, boolean kept) {
+    private record Field(String name, Column column, String type, CellType cell, boolean kept) {
         @Nullable
         Object raw(@Nullable Object value) {
             return value == null ? null : JavaValues.toRaw(type, cell, value);
@@ -87,7 +91,7 @@ public final class RowLayout {
     }
 
     /** The columns after {@code _commit_ts}. */
-    List<Field> keptFields() {
+    private List<Field> keptFields() {
         return Stream.concat(Stream.of(keyFields), Stream.of(valueFields))
                 .filter(Field::kept)
                 .toList();
@@ -118,8 +122,42 @@ public final class RowLayout {
         writeCells(writer, key, commitTimestamp, value);
     }
 
-    void writeCells(CellSink writer, Key key, long commitTimestamp, byte[] value) {
-        writer.add(commitTimestamp);
+    /** The rows of some pieces, each of which gives batches from a {@link BatchBuilder}. */
+    public RowScan scan(List<Supplier<Iterator<RowBatch>>> pieces) {
+        return new RowScan(withTimestamp(TableSchema.COMMIT_TIMESTAMP, Field::name), types(), pieces);
+    }
+
+    private List<String> types() {
+        return withTimestamp("BIGINT", Field::type);
+    }
+
+    private List<String> withTimestamp(String first, Function<Field, String> ofField) {
+        return Stream.concat(Stream.of(first), keptFields().stream().map(ofField))
+                .toList();
+    }
+
+    /** Gathers the kept columns of encoded rows. */
+    public final class BatchBuilder {
+        private final RowBatchWriter batch = new RowBatchWriter(types());
+        private int column;
+        private final CellSink sink = (_, raw) -> batch.add(column++, raw);
+
+        public void add(Key key, long commitTimestamp, byte[] value) {
+            column = 0;
+            writeCells(sink, key, commitTimestamp, value);
+        }
+
+        public int sizeBytes() {
+            return batch.sizeBytes();
+        }
+
+        public RowBatch build() {
+            return batch.finish();
+        }
+    }
+
+    private void writeCells(CellSink writer, Key key, long commitTimestamp, byte[] value) {
+        writer.addRaw(CellType.BIGINT, commitTimestamp);
         if (keepsKey) {
             List<Object> keyValues = key.values(schema.keyTypes());
             for (int i = 0; i < keyFields.length; i++) {

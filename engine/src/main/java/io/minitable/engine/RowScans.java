@@ -1,73 +1,64 @@
 package io.minitable.engine;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
-import io.minitable.core.Key;
-import io.minitable.core.TableSchema;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import io.minitable.protocol.RowBatch;
+import java.io.IOException;
 import java.sql.SQLException;
-import java.util.List;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkWriter;
 import org.duckdb.DuckDBTableFunction;
 import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
-import org.jspecify.annotations.Nullable;
 
 /** The table function through which an engine reads {@link RowScan}s. Its argument is the number of an open one. */
 public final class RowScans {
-    private static final String FUNCTION = "minitable_rows";
+    static final String FUNCTION = "minitable_rows";
 
     /** A call returns fewer rows than fit if they are this large, which bounds the memory of each thread. */
     private static final int BYTES_A_CALL = 1 << 20;
 
     private final Map<Long, RowScan> open = new ConcurrentHashMap<>();
-    private final AtomicLong lastNumber = new AtomicLong();
 
     /** Defines the function, which an engine can have only once. */
     public RowScans(Engine engine) {
         engine.defineTableFunction(FUNCTION, new Function());
     }
 
-    public RowScan open(RowLayout layout, List<Supplier<RowScan.Piece>> pieces) {
-        long number = lastNumber.incrementAndGet();
-        String restored = layout.keptFields().stream()
-                .flatMap(field -> VectorWriter.restored(field.cell(), field.name()).stream())
-                .collect(joining(", "));
-        String call = FUNCTION + "(" + number + ")";
-        // A subquery adds a third to the time of a small query.
-        String relation = restored.isEmpty() ? call : "(SELECT * REPLACE (" + restored + ") FROM " + call + ")";
-        var scan = new RowScan(layout, pieces, relation, () -> open.remove(number));
+    public void open(long number, RowScan scan) {
         open.put(number, scan);
-        return scan;
     }
 
-    private final class Function implements DuckDBTableFunction<RowScan, Queue<Supplier<RowScan.Piece>>, Reader> {
+    public void close(long number) {
+        open.remove(number);
+    }
+
+    private final class Function implements DuckDBTableFunction<RowScan, Queue<Supplier<Iterator<RowBatch>>>, Reader> {
         @Override
         public RowScan bind(DuckDBTableFunctionBindInfo info) throws SQLException {
             RowScan scan = requireNonNull(open.get(info.getParameter(0).getLong()));
-            info.addResultColumn(TableSchema.COMMIT_TIMESTAMP, DuckDBColumnType.BIGINT);
-            for (RowLayout.Field field : scan.layout.keptFields()) {
-                try (var type =
-                        VectorWriter.carrierOf(field.cell(), field.column().type())) {
-                    info.addResultColumn(field.name(), type);
+            for (int i = 0; i < scan.names().size(); i++) {
+                try (var type = VectorWriter.carrierOf(scan.types().get(i))) {
+                    info.addResultColumn(scan.names().get(i), type);
                 }
             }
             return scan;
         }
 
         @Override
-        public Queue<Supplier<RowScan.Piece>> init(DuckDBTableFunctionInitInfo info) {
+        public Queue<Supplier<Iterator<RowBatch>>> init(DuckDBTableFunctionInitInfo info) {
             RowScan scan = info.getBindData();
-            info.setMaxThreads(scan.pieces.size());
-            return new ConcurrentLinkedQueue<>(scan.pieces);
+            info.setMaxThreads(scan.pieces().size());
+            return new ConcurrentLinkedQueue<>(scan.pieces());
         }
 
         @Override
@@ -76,57 +67,42 @@ public final class RowScans {
         }
 
         @Override
-        public long apply(DuckDBTableFunctionCallInfo call, DuckDBDataChunkWriter chunk) {
+        public long apply(DuckDBTableFunctionCallInfo call, DuckDBDataChunkWriter chunk) throws IOException {
             RowScan scan = call.getBindData();
             Reader reader = call.getLocalInitData();
-            var filling = new Filling(scan.layout, new VectorWriter(chunk));
-            try {
-                reader.fill(filling, call.getInitData());
-            } catch (RuntimeException failure) {
-                scan.fail(failure);
-                throw failure;
-            }
-            return filling.vectors.finish();
+            var vectors = new VectorWriter(chunk);
+            reader.fill(vectors, CellType.of(scan.types()), call.getInitData());
+            return vectors.finish();
         }
     }
 
     /** One thread's share of a scan: it takes another piece whenever it has used one up. */
     private static final class Reader {
-        private RowScan.@Nullable Piece piece;
+        private Iterator<RowBatch> piece = Collections.emptyIterator();
+        private CodedInputStream batch = ByteString.EMPTY.newCodedInput();
 
-        void fill(Filling filling, Queue<Supplier<RowScan.Piece>> unread) {
-            while (!filling.isFull()) {
-                if (piece == null || !piece.giveNext(filling)) {
-                    Supplier<RowScan.Piece> next = unread.poll();
-                    piece = next == null ? null : next.get();
-                    if (piece == null) {
-                        return;
-                    }
-                }
+        void fill(VectorWriter vectors, CellType[] cells, Queue<Supplier<Iterator<RowBatch>>> unread)
+                throws IOException {
+            for (int bytes = 0; !vectors.isFull() && bytes < BYTES_A_CALL && findRow(unread); ) {
+                int start = batch.getTotalBytesRead();
+                RowBatches.copyRow(batch, cells, vectors);
+                vectors.endRow();
+                bytes += batch.getTotalBytesRead() - start;
             }
         }
-    }
 
-    /** The rows of one call. */
-    private static final class Filling implements RowScan.RowSink {
-        private final RowLayout layout;
-        private final VectorWriter vectors;
-        private int bytes;
-
-        Filling(RowLayout layout, VectorWriter vectors) {
-            this.layout = layout;
-            this.vectors = vectors;
-        }
-
-        boolean isFull() {
-            return vectors.isFull() || bytes >= BYTES_A_CALL;
-        }
-
-        @Override
-        public void add(Key key, long commitTimestamp, byte[] value) {
-            layout.writeCells(vectors, key, commitTimestamp, value);
-            vectors.endRow();
-            bytes += key.bytes().length + value.length;
+        private boolean findRow(Queue<Supplier<Iterator<RowBatch>>> unread) throws IOException {
+            while (batch.isAtEnd()) {
+                if (!piece.hasNext()) {
+                    Supplier<Iterator<RowBatch>> next = unread.poll();
+                    if (next == null) {
+                        return false;
+                    }
+                    piece = next.get();
+                }
+                batch = piece.next().getCells().newCodedInput();
+            }
+            return true;
         }
     }
 }

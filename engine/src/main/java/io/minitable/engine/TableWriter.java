@@ -21,7 +21,7 @@ public final class TableWriter implements CellSink {
         }
     }
 
-    @Override
+    /** Adds a BIGINT. */
     public void add(long value) {
         addRaw(CellType.BIGINT, value);
     }

@@ -2,7 +2,6 @@ package io.minitable.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.minitable.core.ColumnType;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.time.LocalDate;
@@ -39,9 +38,10 @@ final class VectorWriter implements CellSink {
         Arrays.setAll(texts, i -> vectors[i].getType() == DuckDBColumnType.VARCHAR ? new byte[capacity][] : NO_TEXTS);
     }
 
-    static DuckDBLogicalType carrierOf(CellType cell, ColumnType type) throws SQLException {
+    static DuckDBLogicalType carrierOf(String type) throws SQLException {
+        CellType cell = CellType.of(type);
         return switch (cell) {
-            case DECIMAL -> DuckDBLogicalType.decimal(type.precision(), type.scale());
+            case DECIMAL -> DuckDBLogicalType.decimal(JavaValues.precisionOf(type), JavaValues.scaleOf(type));
             case UUID, BLOB -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
             case TIMESTAMP -> DuckDBLogicalType.of(DuckDBColumnType.BIGINT);
             default -> DuckDBLogicalType.of(DuckDBColumnType.valueOf(cell.name()));
@@ -60,11 +60,6 @@ final class VectorWriter implements CellSink {
 
     boolean isFull() {
         return row == capacity;
-    }
-
-    @Override
-    public void add(long value) {
-        vectors[column++].setLong(row, value);
     }
 
     @Override

@@ -37,7 +37,7 @@ class KeptPlansTest {
 
     private Object compute(String expression, Integer value) {
         try (var plan = engine.plans().borrow(sql(expression))) {
-            return plan.run(row(value)).getFirst()[0];
+            return RowBatches.values(plan.run(row(value))).getFirst()[0];
         }
     }
 
@@ -74,12 +74,12 @@ class KeptPlansTest {
         cancelledInTime.close();
 
         try (var cancelledAfterItsRun = engine.plans().borrow(sql("n"))) {
-            assertThat(cancelledAfterItsRun.run(row(2))).hasSize(1);
+            assertThat(RowBatches.values(cancelledAfterItsRun.run(row(2)))).hasSize(1);
             cancelledAfterItsRun.cancel();
         }
 
         var cancelledOnceClosed = engine.plans().borrow(sql("n"));
-        assertThat(cancelledOnceClosed.run(row(3))).hasSize(1);
+        assertThat(RowBatches.values(cancelledOnceClosed.run(row(3)))).hasSize(1);
         cancelledOnceClosed.close();
         cancelledOnceClosed.cancel();
 
@@ -92,7 +92,7 @@ class KeptPlansTest {
         try (var one = engine.plans().borrow(sql("n"));
                 var other = engine.plans().borrow(sql("n"))) {
             one.cancel();
-            assertThat(other.run(row(5)).getFirst()).containsExactly(5);
+            assertThat(RowBatches.values(other.run(row(5))).getFirst()).containsExactly(5);
         }
     }
 

@@ -83,6 +83,13 @@ class RowBatchesTest {
                         .as(copy)
                         .isEmpty();
             }
+            try (ResultCursor cursor = from.query(original)) {
+                assertThat(RowBatches.values(cursor.nextValues(Integer.MAX_VALUE)))
+                        .usingRecursiveComparison()
+                        .withEqualsForType(Float::equals, Float.class)
+                        .withEqualsForType(Double::equals, Double.class)
+                        .isEqualTo(to.queryAll(original));
+            }
             for (Object[] row : from.queryAll(original)) {
                 assertSurvivesAsParameters(from.describe(original), row);
             }
@@ -97,7 +104,7 @@ class RowBatchesTest {
         }
         try (var plan =
                 engine.plans().borrow("SELECT v, typeof(v) FROM " + lone.get().relation() + " AS t(v)")) {
-            assertThat(plan.run(lone.get()).getFirst())
+            assertThat(RowBatches.values(plan.run(lone.get())).getFirst())
                     .usingRecursiveComparison()
                     .withEqualsForType(Float::equals, Float.class)
                     .withEqualsForType(Double::equals, Double.class)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.RowBatch;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -12,9 +13,11 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,49 +54,48 @@ class RowScansTest {
         return TableSchema.of(columns, "id");
     }
 
-    private static void give(int id, RowScan.RowSink sink) {
+    private static List<Object> row(int id) {
         List<Object> row = new ArrayList<>(List.of(id));
         CASES.forEach(each -> row.add(each.values()[id % each.values().length]));
-        sink.add(SCHEMA.keyOf(row), id, SCHEMA.valueOf(row).toByteArray());
+        return row;
     }
 
-    private static Supplier<RowScan.Piece> piece(int number) {
-        return () -> {
-            var ids = IntStream.range(number * ROWS_A_PIECE, (number + 1) * ROWS_A_PIECE)
-                    .iterator();
-            return sink -> {
-                boolean hasRow = ids.hasNext();
-                if (hasRow) {
-                    give(ids.nextInt(), sink);
-                }
-                return hasRow;
-            };
-        };
+    private static Supplier<Iterator<RowBatch>> piece(int number) {
+        return () -> IntStream.range(number * ROWS_A_PIECE, (number + 1) * ROWS_A_PIECE)
+                .boxed()
+                .gather(Gatherers.windowFixed(400))
+                .map(ids -> {
+                    RowLayout.BatchBuilder batch = RowLayout.of(SCHEMA).new BatchBuilder();
+                    ids.forEach(id -> batch.add(
+                            SCHEMA.keyOf(row(id)), id, SCHEMA.valueOf(row(id)).toByteArray()));
+                    return batch.build();
+                })
+                .iterator();
     }
 
     @Test
     void aScanHasTheTypesValuesAndOrderOfATableWithTheSameRows(@TempDir Path folder) {
         RowLayout layout = RowLayout.of(SCHEMA);
+        RowScan scan = layout.scan(
+                IntStream.range(0, PIECES).mapToObj(RowScansTest::piece).toList());
         try (Engine engine = Engine.open(folder, 128 << 20, 4);
-                EngineSession session = engine.session();
-                RowScan scan = new RowScans(engine)
-                        .open(
-                                layout,
-                                IntStream.range(0, PIECES)
-                                        .mapToObj(RowScansTest::piece)
-                                        .toList())) {
+                EngineSession session = engine.session()) {
+            new RowScans(engine).open(1, scan);
             session.execute("CREATE TEMP TABLE twin (" + layout.definitions() + ")");
             session.append(
                     TableName.temporary("twin"),
-                    writer -> IntStream.range(0, PIECES * ROWS_A_PIECE)
-                            .forEach(id -> give(id, (key, timestamp, value) -> {
-                                writer.beginRow();
-                                layout.write(writer, key, timestamp, value);
-                                writer.endRow();
-                            })));
+                    writer -> IntStream.range(0, PIECES * ROWS_A_PIECE).forEach(id -> {
+                        writer.beginRow();
+                        layout.write(
+                                writer,
+                                SCHEMA.keyOf(row(id)),
+                                id,
+                                SCHEMA.valueOf(row(id)).toByteArray());
+                        writer.endRow();
+                    }));
 
-            assertThat(session.describe("FROM " + scan.relation())).isEqualTo(session.describe("FROM twin"));
-            assertThat(session.queryAll("FROM " + scan.relation()))
+            assertThat(session.describe("FROM " + scan.relation(1))).isEqualTo(session.describe("FROM twin"));
+            assertThat(session.queryAll("FROM " + scan.relation(1)))
                     .map(Arrays::deepToString)
                     .isEqualTo(session.queryAll("FROM twin").stream()
                             .map(Arrays::deepToString)

@@ -1,23 +1,23 @@
 package io.minitable.engine.query;
 
 import io.minitable.core.MinitableException;
-import io.minitable.engine.EngineSession;
+import io.minitable.engine.QuerySession;
 import io.minitable.protocol.QueryPage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a query that workers touch: its session and its source of pages. Any thread may stop it. */
-final class HostedQuery {
-    private final Supplier<EngineSession> sessions;
-    private @Nullable EngineSession session;
+final class HostedQuery<S extends QuerySession> {
+    private final Supplier<S> sessions;
+    private @Nullable S session;
     private @Nullable MinitableException stopped;
 
-    HostedQuery(Supplier<EngineSession> sessions) {
+    HostedQuery(Supplier<S> sessions) {
         this.sessions = sessions;
     }
 
     /** Computes a page, and releases everything unless more pages follow. */
-    QueryPage nextPage(PageSource source) {
+    QueryPage nextPage(PageSource<S> source) {
         boolean more = false;
         try {
             QueryPage page = source.next(session());
@@ -30,21 +30,14 @@ final class HostedQuery {
         }
     }
 
-    private EngineSession session() {
-        synchronized (this) {
-            if (stopped != null) {
-                throw stopped;
-            }
-            if (session != null) {
-                return session;
-            }
+    private synchronized S session() {
+        if (stopped != null) {
+            throw stopped;
         }
-        // Outside the lock, since the first session of a tablet server loads DuckDB.
-        EngineSession opened = sessions.get();
-        synchronized (this) {
-            session = opened;
+        if (session == null) {
+            session = sessions.get();
         }
-        return session();
+        return session;
     }
 
     synchronized void stop(MinitableException reason) {
@@ -60,8 +53,8 @@ final class HostedQuery {
         return stopped != null;
     }
 
-    void release(PageSource source) {
-        EngineSession open;
+    void release(PageSource<S> source) {
+        S open;
         synchronized (this) {
             open = session;
             session = null;

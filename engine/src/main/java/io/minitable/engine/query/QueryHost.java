@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.engine.EngineSession;
+import io.minitable.engine.QuerySession;
 import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.QueryPage;
 import io.minitable.rpc.Environment;
@@ -20,12 +20,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a role's partial queries off its loop, and serves their later pages and their cancellation. Used on the loop. */
-public final class QueryHost {
+public final class QueryHost<S extends QuerySession> {
     private static final Duration LIGHT_SLOT_TIME = Duration.ofMillis(100);
     private static final Duration HEAVY_SLOT_TIME = Duration.ofSeconds(1);
 
     private final Loop loop;
-    private final Supplier<EngineSession> sessions;
+    private final Supplier<S> sessions;
     private final QuerySlots light;
     /** Apart, so that light queries never wait behind scans. Fewer run at once, as each can use several cores. */
     private final QuerySlots heavy;
@@ -46,11 +46,7 @@ public final class QueryHost {
      * @param sessions called on a worker
      */
     public QueryHost(
-            Environment environment,
-            String role,
-            QueryMethods.Paging paging,
-            int threads,
-            Supplier<EngineSession> sessions) {
+            Environment environment, String role, QueryMethods.Paging paging, int threads, Supplier<S> sessions) {
         this.loop = environment.loop();
         this.sessions = sessions;
         this.light = new QuerySlots(environment, role + "-query", threads, LIGHT_SLOT_TIME);
@@ -85,7 +81,7 @@ public final class QueryHost {
      * @param timeoutMillis for each page, waiting included; 0 for this node's limit
      */
     public CompletableFuture<QueryPage> start(
-            long queryId, long timeoutMillis, Supplier<CompletableFuture<PageSource>> admission) {
+            long queryId, long timeoutMillis, Supplier<CompletableFuture<PageSource<S>>> admission) {
         Paged repeated = queries.get(queryId);
         if (repeated != null) {
             return repeated.page(0);
@@ -127,14 +123,14 @@ public final class QueryHost {
     private final class Paged {
         private final long id;
         private final Duration pageLimit;
-        private final CompletableFuture<PageSource> source;
-        private final HostedQuery hosted = new HostedQuery(sessions);
+        private final CompletableFuture<PageSource<S>> source;
+        private final HostedQuery<S> hosted = new HostedQuery<>(sessions);
         private int latestNumber = -1;
         private CompletableFuture<QueryPage> latest = new CompletableFuture<>();
         private Loop.@Nullable Timer timer;
         private boolean idle;
 
-        Paged(long id, Duration pageLimit, CompletableFuture<PageSource> source) {
+        Paged(long id, Duration pageLimit, CompletableFuture<PageSource<S>> source) {
             this.id = id;
             this.pageLimit = pageLimit;
             this.source = source;

@@ -27,7 +27,7 @@ public final class QueryService {
     private final Environment environment;
     private final ReadGate gate;
     private final DuckDbStorage storage;
-    private final QueryHost host;
+    private final QueryHost<EngineSession> host;
     private final boolean reuse;
     private final KeptResults kept;
     private final Worker sweeper;
@@ -38,7 +38,7 @@ public final class QueryService {
         this.environment = environment;
         this.gate = gate;
         this.storage = storage;
-        this.host = new QueryHost(
+        this.host = new QueryHost<>(
                 environment,
                 "sample",
                 QueryMethods.SAMPLE_PAGING,
@@ -77,7 +77,7 @@ public final class QueryService {
                 });
     }
 
-    private CompletableFuture<PageSource> admit(SampleQueryRequest request) {
+    private CompletableFuture<PageSource<EngineSession>> admit(SampleQueryRequest request) {
         var read = new ReadGate.Read(
                 request.getTableId(),
                 Messages.range(request.getKeys()),

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One partial query on one shard. The pin is released with the first page, since by then the statement has a snapshot
  * of its own, so a result that is read slowly holds no fold back.
  */
-final class ShardQuery implements PageSource {
+final class ShardQuery implements PageSource<EngineSession> {
     /** A scan of more rows than this takes long. */
     static final long HEAVY_ROWS = 500_000;
 

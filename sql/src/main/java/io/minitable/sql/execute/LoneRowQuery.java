@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import io.minitable.engine.KeptPlans;
 import io.minitable.engine.LoneRow;
+import io.minitable.engine.RowBatches;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.function.Allowance;
@@ -46,7 +47,7 @@ final class LoneRowQuery {
                         : operator);
         try (KeptPlans.Loan plan = plans.borrow(DuckDbSql.query(overRow))) {
             return cancellation.interruptibly(
-                    plan::cancel, () -> Rows.of(plan.run(row).iterator()));
+                    plan::cancel, () -> Rows.of(RowBatches.values(plan.run(row)).iterator()));
         }
     }
 }

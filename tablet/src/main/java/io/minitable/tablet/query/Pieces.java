@@ -2,12 +2,14 @@ package io.minitable.tablet.query;
 
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
-import io.minitable.engine.RowScan;
+import io.minitable.engine.RowLayout;
+import io.minitable.protocol.RowBatch;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.state.Rows;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +24,17 @@ final class Pieces {
     /** A row costs about this much more to read than its bytes do. */
     private static final int ROW_OVERHEAD_BYTES = 100;
 
+    /** What crosses to the worker in one message. */
+    private static final int BATCH_BYTES = 256 << 10;
+
     private final TabletView view;
+    private final RowLayout layout;
     private final RowCursor sample;
     private @Nullable KeyRange uncut;
 
-    Pieces(TabletView view, KeyRange keys) {
+    Pieces(TabletView view, KeyRange keys, RowLayout layout) {
         this.view = view;
+        this.layout = layout;
         this.sample = view.rows(keys, Rows.SMALLEST_STRATUM);
         this.uncut = keys;
     }
@@ -37,8 +44,8 @@ final class Pieces {
     }
 
     /** The next pieces, in key order, until they have about this many bytes. */
-    List<Supplier<RowScan.Piece>> take(long wantedBytes) {
-        List<Supplier<RowScan.Piece>> pieces = new ArrayList<>();
+    List<Supplier<Iterator<RowBatch>>> take(long wantedBytes) {
+        List<Supplier<Iterator<RowBatch>>> pieces = new ArrayList<>();
         long takenBytes = 0;
         long pieceBytes = 0;
         while (uncut != null && takenBytes < wantedBytes) {
@@ -61,18 +68,30 @@ final class Pieces {
         return pieces;
     }
 
-    private Supplier<RowScan.Piece> piece(KeyRange keys) {
-        return () -> {
-            RowCursor rows = view.rows(keys, HashBand.ALL);
-            return sink -> {
-                StoredRow row = rows.next();
-                if (row == null) {
-                    rows.close();
-                    return false;
+    private Supplier<Iterator<RowBatch>> piece(KeyRange keys) {
+        return () -> new Iterator<>() {
+            private final RowCursor rows = view.rows(keys, HashBand.ALL);
+            private boolean more = true;
+
+            @Override
+            public boolean hasNext() {
+                return more;
+            }
+
+            @Override
+            public RowBatch next() {
+                RowLayout.BatchBuilder batch = layout.new BatchBuilder();
+                while (more && batch.sizeBytes() < BATCH_BYTES) {
+                    StoredRow row = rows.next();
+                    if (row == null) {
+                        rows.close();
+                        more = false;
+                    } else {
+                        batch.add(row.key(), row.commitTimestamp(), row.value());
+                    }
                 }
-                sink.add(row.key(), row.commitTimestamp(), row.value());
-                return true;
-            };
+                return batch.build();
+            }
         };
     }
 }

@@ -3,7 +3,7 @@
  *
  * <p>Invariants: all the pages of a query come from one linearizable view; no row is stored, and the groups held are
  * those of one chunk of rows,
- * however large the tablet; a server that is never queried never loads DuckDB.
+ * however large the tablet; users' SQL runs only in a worker process, and the server itself never loads DuckDB.
  */
 @NullMarked
 package io.minitable.tablet.query;

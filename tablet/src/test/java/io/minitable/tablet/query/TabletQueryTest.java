@@ -3,6 +3,7 @@ package io.minitable.tablet.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
@@ -11,7 +12,9 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
-import io.minitable.engine.RowScans;
+import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.engine.worker.WorkerOptions;
+import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
@@ -22,6 +25,7 @@ import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.storage.StoreException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -38,8 +42,8 @@ class TabletQueryTest {
     private static final TableSchema CURRENT = WRITTEN.withColumn(new Column("added", ColumnType.INTEGER, true, 3));
 
     private Engine engine;
-    private EngineSession session;
-    private RowScans scans;
+    private EngineWorkers workers;
+    private WorkerSession session;
     private final AtomicLong rowsRead = new AtomicLong();
     private long unreadableId = -1;
 
@@ -100,18 +104,24 @@ class TabletQueryTest {
     @BeforeEach
     void open(@TempDir Path folder) {
         engine = Engine.open(folder, 128 << 20, 4);
-        scans = new RowScans(engine);
-        session = engine.session();
+        workers = new EngineWorkers(
+                folder.resolve("workers"),
+                new WorkerOptions(128 << 20, 4, Duration.ofMinutes(1), false, List.of()),
+                Thread::startVirtualThread,
+                new SimpleMeterRegistry(),
+                "tablet");
+        session = workers.session();
     }
 
     @AfterEach
     void close() {
         session.close();
+        workers.close();
         engine.close();
     }
 
     private List<Object> merged(PartialQuery.Builder query, KeyRange keys, String merge) {
-        try (var pages = new TabletQuery(query.build(), CURRENT, keys, new CountingTablet(), scans);
+        try (var pages = new TabletQuery(query.build(), CURRENT, keys, new CountingTablet());
                 EngineSession gateway = engine.session()) {
             QueryPage page;
             do {
@@ -171,7 +181,7 @@ class TabletQueryTest {
                 .setFinish("FROM partial LIMIT 5")
                 .build();
 
-        try (var pages = new TabletQuery(query, CURRENT, KeyRange.ALL, new CountingTablet(), scans)) {
+        try (var pages = new TabletQuery(query, CURRENT, KeyRange.ALL, new CountingTablet())) {
             assertThat(pages.next(session).getRows().getRowCount()).isEqualTo(5);
         }
         assertThat(rowsRead.get()).isLessThan(ROWS / 5);

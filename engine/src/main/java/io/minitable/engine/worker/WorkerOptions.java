@@ -1,0 +1,20 @@
+package io.minitable.engine.worker;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a node's workers are run.
+ *
+ * @param memoryBytes DuckDB's limit, for what it counts and can spill
+ * @param threads how many may work on one query
+ * @param idleLimit how long a worker lives on without a session
+ * @param staysWarm whether the shared worker is started at once, and kept even when idle
+ * @param setups the functions that queries may call, besides those of every engine
+ */
+public record WorkerOptions(
+        long memoryBytes,
+        int threads,
+        Duration idleLimit,
+        boolean staysWarm,
+        List<Class<? extends EngineSetup>> setups) {}

@@ -1,0 +1,237 @@
+package io.minitable.engine.worker;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.engine.LoneRow;
+import io.minitable.engine.QuerySession;
+import io.minitable.engine.RowBatches;
+import io.minitable.engine.RowScan;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.Failure;
+import io.minitable.protocol.FromWorker;
+import io.minitable.protocol.RowBatch;
+import io.minitable.protocol.ToWorker;
+import io.minitable.protocol.WorkerPage;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Temporary relations and one query at a time, in a worker. One thread at a time uses it, and its calls block; any thread
+ * may cancel it. If the worker runs out of memory or ends, calls fail with 53200, which no gateway takes to another server.
+ */
+public final class WorkerSession implements QuerySession {
+    /** Smaller loads wait for the query, so that a small query is one round trip. */
+    private static final int LOAD_BYTES = 512 << 10;
+
+    private static final int VALUES_PAGE_BYTES = 64 << 10;
+    private static final Duration FIRST_WAIT = Duration.ofMillis(50);
+
+    /** Each wait for the spare is twice the last, so they add up to 51 s. */
+    private static final int MAX_WAITS = 10;
+
+    private final EngineWorkers workers;
+    private final Map<Long, ServedScan> newScans = new HashMap<>();
+    private final Map<Long, ServedScan> scans = new HashMap<>();
+    private final CompletableFuture<MinitableException> cancelled = new CompletableFuture<>();
+    private ToWorker.Call.Builder unsent = ToWorker.Call.newBuilder();
+    private int unsentBytes;
+    private boolean hasSpare;
+    private boolean foundNoRoom;
+    private volatile @Nullable Place place;
+    private volatile CompletableFuture<FromWorker> awaited = new CompletableFuture<>();
+
+    private record Place(WorkerSlot slot, WorkerProcess worker, long id) {}
+
+    WorkerSession(EngineWorkers workers) {
+        this.workers = workers;
+    }
+
+    /**
+     * Runs work that uses this session. If that finds no room in the shared worker, or loses it, it is run again from an
+     * empty session, in the spare, which the session then keeps. While the spare is taken, perhaps by the query that was
+     * to blame, it tries the shared worker again.
+     */
+    public <T> T isolating(Supplier<T> work) {
+        for (int waits = 0; ; waits++) {
+            try {
+                return work.get();
+            } catch (MinitableException failure) {
+                if (!foundNoRoom || hasSpare || waits == MAX_WAITS) {
+                    throw failure;
+                }
+            }
+            workers.retries.increment();
+            leave();
+            for (long steps = 1L << waits; steps > 0 && !hasSpare; steps--) {
+                throwIfCancelled();
+                hasSpare = Uninterruptibles.tryAcquireUninterruptibly(workers.spareIsFree, FIRST_WAIT);
+            }
+        }
+    }
+
+    /** Adds rows to a temporary relation, as {@link EngineSession#load(String, RowBatch)} does. */
+    public void load(String relation, RowBatch rows) {
+        unsent.addLoadsBuilder().setRelation(relation).setRows(rows);
+        unsentBytes += rows.getSerializedSize();
+        if (unsentBytes >= LOAD_BYTES) {
+            WorkerPage _ = call();
+        }
+    }
+
+    /** Lets the next query read these rows, and returns the SQL that stands for them. A piece's failure is the query's. */
+    public String scan(RowScan rows) {
+        long number = workers.nextNumber();
+        newScans.put(number, new ServedScan(rows));
+        unsent.addScansBuilder()
+                .setNumber(number)
+                .addAllNames(rows.names())
+                .addAllTypes(rows.types())
+                .setPieceCount(rows.pieces().size());
+        return rows.relation(number);
+    }
+
+    /** Ends the last query, starts this one, and gives its first rows, until they pass {@code pageBytes}. */
+    public WorkerPage query(String sql, int pageBytes) {
+        closeScans();
+        scans.putAll(newScans);
+        newScans.clear();
+        place().worker().scans().putAll(scans);
+        unsent.setSql(sql);
+        return nextPage(pageBytes);
+    }
+
+    /** The query's next rows. */
+    public WorkerPage nextPage(int pageBytes) {
+        unsent.setPageBytes(pageBytes);
+        return call();
+    }
+
+    /** As {@link #query}, but gives the Java values of {@link ResultCursor#next}. */
+    public Iterator<@Nullable Object[]> queryValues(String sql) {
+        unsent.setAsValues(true);
+        WorkerPage first = query(sql, VALUES_PAGE_BYTES);
+        return new AbstractIterator<>() {
+            private Iterator<@Nullable Object[]> rows =
+                    RowBatches.values(first.getRows()).iterator();
+            private boolean more = first.getMore();
+
+            @Override
+            protected @Nullable Object @Nullable [] computeNext() {
+                while (!rows.hasNext() && more) {
+                    unsent.setAsValues(true);
+                    WorkerPage page = nextPage(VALUES_PAGE_BYTES);
+                    rows = RowBatches.values(page.getRows()).iterator();
+                    more = page.getMore();
+                }
+                return rows.hasNext() ? rows.next() : endOfData();
+            }
+        };
+    }
+
+    /** Runs a query over the relation of this batch's {@link LoneRow}, with a plan that the worker keeps. */
+    public List<@Nullable Object[]> queryLoneRow(String sql, RowBatch row) {
+        unsent.setSql(sql).setLoneRow(row);
+        return RowBatches.values(call().getRows());
+    }
+
+    private Place place() {
+        Place known = place;
+        if (known == null) {
+            WorkerSlot slot = hasSpare ? workers.spare : workers.shared;
+            long id = workers.nextNumber();
+            known = new Place(slot, slot.join(id), id);
+            place = known;
+        }
+        return known;
+    }
+
+    private WorkerPage call() {
+        Place at = place();
+        throwIfCancelled();
+        ToWorker.Call call = unsent.build();
+        unsent = ToWorker.Call.newBuilder();
+        unsentBytes = 0;
+        awaited = at.worker().call(at.id(), call);
+        throwIfCancelled();
+        FromWorker answer = awaited.join();
+        throwIfCancelled();
+        scans.values().forEach(ServedScan::check);
+        if (answer.hasPage()) {
+            return answer.getPage();
+        }
+        MinitableException error = answer.hasFailure() ? errorOf(answer.getFailure()) : lost(at.worker());
+        foundNoRoom = !answer.hasFailure() || error.is(SqlState.OUT_OF_MEMORY) || error.is(SqlState.DISK_FULL);
+        throw error;
+    }
+
+    private static MinitableException errorOf(Failure failure) {
+        return new MinitableException(
+                new SqlState(failure.getSqlState()),
+                failure.getMessage(),
+                failure.hasHint() ? failure.getHint() : null);
+    }
+
+    private static MinitableException lost(WorkerProcess worker) {
+        return worker.failedToStart()
+                ? SqlState.IO_ERROR.error("a server could not start its query engine", "See that server's log.")
+                : SqlState.OUT_OF_MEMORY.error(
+                        "the process that ran this query ended, most likely for lack of memory",
+                        "Filter more rows out, or build shorter values.");
+    }
+
+    private void throwIfCancelled() {
+        if (cancelled.isDone()) {
+            throw cancelled.join();
+        }
+    }
+
+    /** The caller is released at once, and the worker is interrupted when the session is closed. */
+    @Override
+    public void cancel(MinitableException reason) {
+        if (cancelled.complete(reason)) {
+            awaited.complete(FromWorker.getDefaultInstance());
+            Place at = place;
+            if (at != null) {
+                at.slot().ensureStops(at.worker(), at.id());
+            }
+        }
+    }
+
+    private void closeScans() {
+        Place at = place;
+        if (at != null) {
+            at.worker().scans().keySet().removeAll(scans.keySet());
+        }
+        scans.values().forEach(ServedScan::close);
+        scans.clear();
+    }
+
+    private void leave() {
+        closeScans();
+        Place at = place;
+        if (at != null) {
+            at.worker().send(ToWorker.newBuilder().setId(at.id()).setClose(Empty.getDefaultInstance()));
+            at.slot().leave(at.id(), foundNoRoom);
+        }
+        place = null;
+        foundNoRoom = false;
+    }
+
+    /** Once it returns, no piece of a scan is being read. */
+    @Override
+    public void close() {
+        leave();
+        if (hasSpare) {
+            hasSpare = false;
+            workers.spareIsFree.release();
+        }
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * Runs users' SQL in a child process, because DuckDB counts only part of its memory, can crash, and cannot always be
+ * interrupted. A {@link io.minitable.engine.worker.WorkerSession} gives a worker rows and SQL, and gets rows back.
+ *
+ * <p>Invariants: a worker holds nothing that its node cannot give it again; on Linux the kernel caps its memory; it ends
+ * when its node does; and a query is blamed for a worker's end only if it had that worker to itself.
+ */
+@NullMarked
+package io.minitable.engine.worker;
+
+import org.jspecify.annotations.NullMarked;
