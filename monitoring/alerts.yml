@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: "{{ $value }} tablets have been short of a replica for 15 minutes."
           description: Bring the server back, or add one for the repair to use.
+      - alert: MinitableDataKept
+        expr: minitable_control_kept_data > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} forgotten tables or files that were set aside wait for an operator."
+          description: They may be the last copy of acknowledged writes. minitable.kept_data says what each holds.
       - alert: MinitableNodeDown
         expr: up{job="minitable"} == 0
         for: 2m

@@ -29,6 +29,7 @@ public final class Main {
             NodeCommand.class,
             CertsCommand.class,
             ImportCommand.class,
+            SalvageCommand.class,
             WorkloadCommand.class,
             PanelsCommand.class,
             ReportCommand.class,

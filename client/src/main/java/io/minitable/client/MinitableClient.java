@@ -78,16 +78,22 @@ public final class MinitableClient implements AutoCloseable {
 
     /** Opens a table from a catalog that the caller already has, which costs next to nothing. */
     public Table table(Catalog.Table table) {
-        return new Table(
-                table,
-                sessions.computeIfAbsent(
-                        table.id(),
-                        id -> new TableSession(
-                                id, environment, controllers, writer, turns, admission, options.timeout())));
+        return new Table(table, session(table));
     }
 
-    /** Lets go of the routes of tables that the catalog no longer has. */
-    public void forgetTablesMissingFrom(Catalog catalog) {
+    private TableSession session(Catalog.Table table) {
+        TableSession session = sessions.computeIfAbsent(
+                table.id(),
+                id -> new TableSession(id, environment, controllers, writer, turns, admission, options.timeout()));
+        session.hear(table.descriptor());
+        return session;
+    }
+
+    /** Takes note of the forces that a new catalog tells of, and lets go of the routes of tables that it no longer has. */
+    public void follow(Catalog catalog) {
+        catalog.tables().stream()
+                .filter(table -> table.descriptor().getAbandonedTabletIdsCount() > 0)
+                .forEach(this::session);
         long newestId =
                 catalog.tables().stream().mapToLong(Catalog.Table::id).max().orElse(0);
         // A table with a higher id may be one that this catalog is too old to know.

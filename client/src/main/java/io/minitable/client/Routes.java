@@ -16,12 +16,14 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the client believes about where one table's tablets are. A belief may be stale, which costs a redirect and never
- * a wrong answer. On the loop only.
+ * a wrong answer, unless a force has given the tablet up. On the loop only, but for {@link #abandon}.
  */
 final class Routes {
     private static final int ROUTES_A_REQUEST = 2_000;
@@ -33,6 +35,7 @@ final class Routes {
     private final Loop loop;
     private final ControllerChannel controllers;
     private final KeyRangeMap<Route> routes = new KeyRangeMap<>();
+    private final Set<Long> abandonedIds = ConcurrentHashMap.newKeySet();
     private CompletableFuture<Void> locating = Futures.done();
     private long lastLocateNanos;
     private boolean tableIsGone;
@@ -82,9 +85,27 @@ final class Routes {
         return tableIsGone;
     }
 
+    /** Takes the ids of the tablets that forces have given up. From now on none of them is asked or believed. */
+    void abandon(List<Long> tabletIds) {
+        abandonedIds.addAll(tabletIds);
+    }
+
+    /** The failure of a call to a tablet, which for one that has been given up meanwhile is in doubt whatever it said. */
+    @Nullable
+    Throwable outcome(Route route, @Nullable Throwable failure) {
+        return isAbandoned(route.tablet)
+                ? SqlState.OUTCOME_UNKNOWN.error("tablet " + route.tablet.getTabletId() + " was forced")
+                : failure;
+    }
+
+    private boolean isAbandoned(TabletRoute tablet) {
+        return !abandonedIds.isEmpty() && abandonedIds.contains(tablet.getTabletId());
+    }
+
     @Nullable
     Route find(Key key) {
-        return routes.get(key);
+        Route route = routes.get(key);
+        return route == null || isAbandoned(route.tablet) ? null : route;
     }
 
     /** The range cut at every tablet boundary that is known, in no order. */
@@ -122,6 +143,7 @@ final class Routes {
                     .call(RoutingMethods.LOCATE, request, LOCATE_TIMEOUT)
                     .handle((response, failure) -> {
                         if (failure == null) {
+                            abandon(response.getAbandonedTabletIdsList());
                             learn(response.getRoutesList(), false);
                         } else if (MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)) {
                             tableIsGone = true;
@@ -136,14 +158,14 @@ final class Routes {
     /** A replica's word on who leads is fresher than the controllers', so only that overrules what we have. */
     private void learn(List<TabletRoute> tablets, boolean fromReplica) {
         for (TabletRoute tablet : tablets) {
-            if (tablet.getTableId() != tableId || tablet.getReplicasCount() == 0) {
+            if (tablet.getTableId() != tableId || tablet.getReplicasCount() == 0 || isAbandoned(tablet)) {
                 continue;
             }
             Route route = new Route(tablet);
             routes.gaps(route.keys).forEach(gap -> routes.put(gap, route));
             for (KeyRangeMap.Part<Route> part : routes.within(route.keys)) {
                 TabletRoute known = part.value().tablet;
-                if (known.getEpoch() < tablet.getEpoch()) {
+                if (known.getEpoch() < tablet.getEpoch() || isAbandoned(known)) {
                     routes.put(part.range(), route);
                 } else if (fromReplica && known.getTabletId() == tablet.getTabletId()) {
                     part.value().prefer(tablet.getLeaderId());

@@ -3,6 +3,7 @@ package io.minitable.client;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.LocateRequest;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
@@ -43,6 +44,11 @@ final class TableSession {
         this.routes = new Routes(tableId, environment.loop(), controllers);
         this.queues = new WriteQueues(environment, routes, writer, turns);
         this.turns = turns;
+    }
+
+    /** Takes note of the forces that the descriptor tells of. */
+    void hear(TableDescriptor table) {
+        routes.abandon(table.getAbandonedTabletIdsList());
     }
 
     List<CompletableFuture<WriteResult>> write(List<Write> writes) {

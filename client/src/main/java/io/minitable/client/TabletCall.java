@@ -41,7 +41,8 @@ public record TabletCall<Q extends MessageLite, R extends MessageLite>(
         environment
                 .rpc()
                 .call(node.getAddress(), method, request.apply(route.tablet()), answerTimeout)
-                .whenComplete((response, failure) -> {
+                .whenComplete((response, callFailure) -> {
+                    Throwable failure = routes.outcome(route, callFailure);
                     Optional<Redirect> hint = failure == null ? redirect.apply(response) : Optional.empty();
                     if (failure == null && hint.isEmpty()) {
                         result.complete(response);

@@ -120,7 +120,8 @@ final class WriteDelivery {
         environment
                 .rpc()
                 .call(node.getAddress(), TabletMethods.WRITE, attempt.build(), Attempts.ANSWER_TIMEOUT)
-                .whenComplete((response, failure) -> {
+                .whenComplete((response, callFailure) -> {
+                    Throwable failure = routes.outcome(route, callFailure);
                     if (failure != null) {
                         MinitableException error = MinitableException.from(failure);
                         routes.missed(route, node, Redirect.getDefaultInstance(), error);

@@ -41,11 +41,11 @@ class WriteQueuesTest {
     private final World world = new World(1);
     private final VirtualProcess server = world.start("server", Settings.defaults());
     private final List<Arrival> arrivals = new ArrayList<>();
-    private final Table table = MinitableClient.on(
-                    world.start("client", Settings.defaults()),
-                    List.of(server.self().getAddress()),
-                    ClientOptions.DEFAULTS)
-            .table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
+    private final MinitableClient client = MinitableClient.on(
+            world.start("client", Settings.defaults()), List.of(server.self().getAddress()), ClientOptions.DEFAULTS);
+    private final Table table =
+            client.table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
+    private final LocateResponse.Builder routes = LocateResponse.newBuilder();
 
     private record Arrival(WriteRequest request, CompletableFuture<WriteResponse> answer) {
         void commit() {
@@ -67,7 +67,6 @@ class WriteQueuesTest {
 
     @BeforeEach
     void learnTheRoutes() {
-        LocateResponse.Builder routes = LocateResponse.newBuilder();
         for (char letter = 'a'; letter <= 'z'; letter++) {
             KeyRange keys = new KeyRange(Key.of(Character.toString(letter)), Key.of(Character.toString(letter + 1)));
             routes.addRoutes(TabletRoute.newBuilder()
@@ -95,6 +94,23 @@ class WriteQueuesTest {
     private void commit(int arrival) {
         arrivals.get(arrival).commit();
         world.runFor(A_MOMENT);
+    }
+
+    @Test
+    void theAcknowledgementOfAForcedTabletCountsForNothingAndTheWriteGoesToItsSuccessor() {
+        CompletableFuture<WriteResult> write = write("a1");
+        routes.getRoutesBuilder(0).setTabletId(500);
+        var _ = client.table(new Catalog.Table(
+                TableDescriptor.newBuilder().setId(1).addAbandonedTabletIds('a').build(), SCHEMA));
+
+        commit(0);
+        assertThat(write).isNotDone();
+
+        world.runFor(Duration.ofMillis(500));
+        assertThat(arrivals.get(1).request)
+                .isEqualTo(arrivals.get(0).request.toBuilder().setTabletId(500).build());
+        commit(1);
+        assertThat(write).isCompleted();
     }
 
     @Test

@@ -10,12 +10,16 @@ import io.minitable.protocol.AddColumn;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.ForceRequest;
+import io.minitable.protocol.KeptData;
+import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.ListTabletsResponse;
 import io.minitable.protocol.MoveTablet;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.SplitAtKey;
 import io.minitable.protocol.SqlRole;
@@ -119,9 +123,31 @@ public final class ControlClient {
         return operate(OperationRequest.newBuilder().setUndrainNode(name));
     }
 
-    /** Call it only once the user has accepted the loss of data. The notice says what may have been lost. */
-    public CompletableFuture<String> forceTablet(long tabletId) {
-        return operate(OperationRequest.newBuilder().setForceTablet(tabletId));
+    /**
+     * Call it only once the user has accepted the loss of data. The notice says what may have been lost.
+     *
+     * @param acceptEmpty whether an empty tablet may take the keys if no replica is found
+     */
+    public CompletableFuture<String> forceTablet(long tabletId, boolean acceptEmpty) {
+        return operate(OperationRequest.newBuilder()
+                .setForceTablet(ForceRequest.newBuilder().setTabletId(tabletId).setAcceptEmpty(acceptEmpty)));
+    }
+
+    /** Puts a table that the controllers had forgotten back in service, under this name. */
+    public CompletableFuture<String> recoverTable(long tableId, String name) {
+        return operate(OperationRequest.newBuilder()
+                .setRecoverTable(RecoverTable.newBuilder().setTableId(tableId).setName(name)));
+    }
+
+    /** Deletes the replicas of a table that the controllers had forgotten. */
+    public CompletableFuture<String> discardTable(long tableId) {
+        return operate(OperationRequest.newBuilder().setDiscardTable(tableId));
+    }
+
+    public CompletableFuture<List<KeptData>> listKeptData() {
+        return controllers
+                .call(ControlMethods.LIST_KEPT_DATA, Empty.getDefaultInstance(), ATTEMPT_TIMEOUT, TIMEOUT)
+                .thenApply(ListKeptDataResponse::getKeptList);
     }
 
     public CompletableFuture<List<TabletListing>> listTablets() {
@@ -147,7 +173,8 @@ public final class ControlClient {
     private CompletableFuture<String> operate(OperationRequest.Builder request) {
         CompletableFuture<String> result = new CompletableFuture<>();
         environment.loop().execute(() -> {
-            request.setRequestId(environment.random().nextLong());
+            request.setRequestId(environment.random().nextLong())
+                    .setCatalogVersion(cluster.catalog().version());
             repeat(request.build(), result);
         });
         return result;
@@ -156,7 +183,7 @@ public final class ControlClient {
     private void repeat(OperationRequest request, CompletableFuture<String> result) {
         controllers
                 .call(ControlMethods.OPERATE, request, ATTEMPT_TIMEOUT, TIMEOUT)
-                .thenCompose(response -> response.getDone() && request.hasChangeCatalog()
+                .thenCompose(response -> response.getDone() && (request.hasChangeCatalog() || request.hasRecoverTable())
                         ? cluster.refreshCatalog().thenApply(_ -> response)
                         : CompletableFuture.<OperationResponse>completedFuture(response))
                 .whenComplete((response, failure) -> {

@@ -57,6 +57,8 @@ public final class ControllerRole implements Role {
         leadership.serve(ControlMethods.OPERATE, request -> leader.get().operate(request));
         leadership.serve(ControlMethods.LIST_TABLETS, _ -> leader.get().listTablets());
         leadership.serve(ControlMethods.LIST_NODES, _ -> leader.get().listNodes());
+        leadership.serve(ControlMethods.LIST_KEPT_DATA, _ -> leader.get().listKeptData());
+        leadership.serve(ControlMethods.REMIND, catalog -> leader.get().remind(catalog));
         leadership.serve(RoutingMethods.DESCRIBE_TABLE, request -> leader.get().describeTable(request));
         leadership.serve(RoutingMethods.LOCATE, request -> leader.get().locate(request));
         leadership.serve(TabletAdminMethods.REPORT, report -> leader.get().report(report));
@@ -66,6 +68,12 @@ public final class ControllerRole implements Role {
     private static void registerGauges(MeterRegistry meters, Leadership leadership) {
         Gauge.builder("minitable.control.leader", () -> leadership.leader().isPresent() ? 1 : 0)
                 .description("1 on the controllers' leader")
+                .register(meters);
+        Gauge.builder(
+                        "minitable.control.kept.data",
+                        () -> leadership.leader().map(Leader::countKeptData).orElse(0))
+                .description(
+                        "Forgotten tables and files set aside that wait for an operator, on the controllers' leader")
                 .register(meters);
         for (String state : TABLET_STATES) {
             Gauge.builder(

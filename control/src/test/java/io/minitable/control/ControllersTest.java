@@ -150,7 +150,7 @@ class ControllersTest {
         cluster.createTable("docs", 1);
         Node stranger = cluster.node("t1");
         stranger.crash();
-        stranger.clusterId.incrementAndGet();
+        stranger.memory.saveClusterId(stranger.memory.clusterId() + 1);
         stranger.restart();
         List<String> reasons = new ArrayList<>();
         stranger.process.onHalt((reason, _) -> reasons.add(reason));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.Key;
+import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
@@ -92,6 +93,7 @@ final class ModelTablets {
     final class Server {
         final VirtualProcess process;
         final Set<Long> replicas;
+        final Set<Long> setAside = new LinkedHashSet<>();
         long latencyMicros = 1_000;
         boolean diskFull;
         private final ControllerChannel controllers;
@@ -117,13 +119,7 @@ final class ModelTablets {
                     request -> change(led(request.getTabletId()), tablet -> tablet.setSealed(true)));
             serve(TabletAdminMethods.TRANSFER_LEADER, this::transfer);
             serve(TabletAdminMethods.DELETE_REPLICA, this::delete);
-            serve(
-                    TabletAdminMethods.FORCE,
-                    request -> change(
-                            groups.get(request.getTabletId()),
-                            tablet -> tablet.clearVoters()
-                                    .addVoters(process.self())
-                                    .setVersion(request.getMinVersion())));
+            serve(TabletAdminMethods.ABANDON, this::abandon);
             process.rpc()
                     .serve(
                             TabletAdminMethods.INSPECT,
@@ -192,6 +188,18 @@ final class ModelTablets {
             group.leaderId = request.getTo().getId();
             group.term++;
             return group;
+        }
+
+        private Group abandon(AbandonReplicaRequest request) {
+            if (replicas.remove(request.getTabletId())) {
+                if (request.hasSuccessor()) {
+                    return create(CreateTabletRequest.newBuilder()
+                            .setTablet(request.getSuccessor())
+                            .build());
+                }
+                setAside.add(request.getTabletId());
+            }
+            return groups.get(request.getTabletId());
         }
 
         private Group delete(DeleteReplicaRequest request) {

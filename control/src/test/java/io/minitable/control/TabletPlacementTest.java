@@ -56,7 +56,7 @@ class TabletPlacementTest {
         cluster.assertRefused(client.moveTablet(id, held.get(0), held.get(1)), SqlState.INVALID_PARAMETER_VALUE);
         cluster.assertRefused(client.moveTablet(id, held.get(0), "gateway"), SqlState.INVALID_PARAMETER_VALUE);
         cluster.assertRefused(client.moveTablet(id, "gateway", spareFor(tablet)), SqlState.INVALID_PARAMETER_VALUE);
-        cluster.assertRefused(client.forceTablet(id), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.assertRefused(client.forceTablet(id, false), SqlState.NOT_IN_PREREQUISITE_STATE);
     }
 
     @Test
@@ -218,7 +218,7 @@ class TabletPlacementTest {
         cluster.runSeconds(60);
         assertThat(cluster.tablets().getFirst().getState()).isEqualTo("unavailable");
 
-        String notice = cluster.await(client.forceTablet(tablet.getRoute().getTabletId()));
+        String notice = cluster.await(client.forceTablet(tablet.getRoute().getTabletId(), false));
 
         assertThat(notice)
                 .contains("continues from the replica on " + replicas(tablet).getLast(), "may be lost");
@@ -249,7 +249,7 @@ class TabletPlacementTest {
             cluster.start(name, NodeRole.TABLET);
         }
 
-        assertThat(cluster.await(client.forceTablet(tablet.getRoute().getTabletId())))
+        assertThat(cluster.await(client.forceTablet(tablet.getRoute().getTabletId(), true)))
                 .contains("all its rows are lost");
 
         cluster.runUntil(cluster::allReady);

@@ -3,8 +3,8 @@ package io.minitable.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.control.agent.ClusterIdStore;
 import io.minitable.control.agent.NodeAgent;
+import io.minitable.control.agent.NodeMemory;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -47,7 +46,7 @@ final class VirtualCluster {
     /** A node's disk, and the process that now runs on it. */
     final class Node {
         final NodeRole role;
-        final AtomicLong clusterId = new AtomicLong();
+        NodeMemory.OnHeap memory = new NodeMemory.OnHeap();
         MemoryDisk disk = new MemoryDisk();
         Duration dateError = Duration.ZERO;
         VirtualProcess process;
@@ -62,7 +61,7 @@ final class VirtualCluster {
         private void run(VirtualProcess started) {
             process = started;
             process.setWallClockError(dateError);
-            agent = NodeAgent.start(process, CONTROLLERS, List.of(role), ClusterIdStore.inMemory(clusterId));
+            agent = NodeAgent.start(process, CONTROLLERS, List.of(role), memory);
             if (role == NodeRole.CONTROLLER) {
                 controller = ControllerRole.start(process, agent, disk);
             } else if (role == NodeRole.TABLET) {

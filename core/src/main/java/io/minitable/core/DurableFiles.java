@@ -15,7 +15,11 @@ public final class DurableFiles {
 
     /** Returns once the content would survive a loss of power. */
     public static void replace(Path file, byte[] content) throws IOException {
-        Path draft = Files.write(file.resolveSibling(file.getFileName() + DRAFT_SUFFIX), content);
+        publish(Files.write(file.resolveSibling(file.getFileName() + DRAFT_SUFFIX), content), file);
+    }
+
+    /** Gives a finished draft the file's name, durably. */
+    public static void publish(Path draft, Path file) throws IOException {
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         syncEntryOf(file);

@@ -40,7 +40,7 @@ public final class GatewayRole implements Role {
         GatewayMeters meters = new GatewayMeters(environment.meters());
         MinitableClient client = MinitableClient.on(
                 environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), ClientOptions.DEFAULTS);
-        cluster.onCatalog(environment.loop(), client::forgetTablesMissingFrom);
+        cluster.onCatalog(environment.loop(), client::follow);
         Services services = new Services(
                 cluster,
                 new Controllers(environment, cluster),

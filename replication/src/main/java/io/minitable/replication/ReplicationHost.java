@@ -7,6 +7,7 @@ import io.minitable.rpc.Environment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The replicas of one role on one node. Replicas come by {@link #create}, by a split, or by
@@ -49,6 +50,13 @@ public interface ReplicationHost<R> {
 
     /** Ends a group for good. Replicas on other nodes follow when they next ask this one. */
     void dissolve(long groupId);
+
+    /**
+     * Takes the local replica out of a group that has been given up, and tells the other members nothing, since they would
+     * remove theirs. The machine is given the rest of the log, committed or not. Then {@code salvage} runs, and once that
+     * has completed the state is destroyed. After a restart the replica is back, unless the destruction was durable.
+     */
+    void withdraw(long groupId, Supplier<CompletableFuture<Void>> salvage);
 
     /** Whether the disk is so full that users' writes should be refused. */
     boolean isDiskFull();

@@ -13,6 +13,8 @@ import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.forward.Forwarder;
 import io.minitable.tablet.query.TabletQueryService;
+import io.minitable.tablet.replica.Abandonments;
+import io.minitable.tablet.replica.AsideFolder;
 import io.minitable.tablet.replica.ChangeLogTrimmer;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
@@ -47,19 +49,28 @@ public final class TabletRole implements Role {
     private final StoreKeeper keeper;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
+    private final Abandonments abandonments;
     private final Ticker ticker;
     private final WarmUp warmUp;
     private final long bootId;
     private volatile boolean healthy;
     private boolean stopping;
 
-    private TabletRole(Environment environment, Cluster cluster, Disk log, Store store, TabletSettings settings) {
+    private TabletRole(
+            Environment environment,
+            Cluster cluster,
+            Disk log,
+            Store store,
+            AsideFolder aside,
+            TabletSettings settings) {
         this.environment = environment;
         clock = cluster.clock();
         keeper = new StoreKeeper(environment, store, settings);
         replicas = new Replicas(environment, cluster.clock(), keeper, settings);
         ticker = new Ticker(environment.loop(), cluster, replicas, settings.tick());
         host = ReplicationHost.start(environment, "tablet", log, replicas);
+        abandonments = new Abandonments(environment, replicas, keeper, host, aside);
+        abandonments.start(cluster);
         warmUp = new WarmUp(environment.loop());
         bootId = environment.random().nextLong() | 1;
     }
@@ -69,16 +80,21 @@ public final class TabletRole implements Role {
         Store store = new RocksStore(
                 dataDir.resolve("store"),
                 TabletSettings.read(environment.settings()).store());
-        TabletRole role = start(environment, cluster, new FileDisk(dataDir.resolve("log")), store);
+        TabletRole role = start(
+                environment,
+                cluster,
+                new FileDisk(dataDir.resolve("log")),
+                store,
+                AsideFolder.at(dataDir.resolve("aside")));
         TailService.start(environment, role.replicas);
         TabletQueryService.start(environment, role.tablets(), dataDir.resolve("query"));
         return role;
     }
 
     /** Starts on any disk and store, such as their twins in memory, and without exact queries. */
-    public static TabletRole start(Environment environment, Cluster cluster, Disk log, Store store) {
+    public static TabletRole start(Environment environment, Cluster cluster, Disk log, Store store, AsideFolder aside) {
         TabletSettings settings = TabletSettings.read(environment.settings());
-        TabletRole role = new TabletRole(environment, cluster, log, store, settings);
+        TabletRole role = new TabletRole(environment, cluster, log, store, aside, settings);
         role.serve(cluster, settings);
         return role;
     }
@@ -89,7 +105,7 @@ public final class TabletRole implements Role {
                 .serve();
         new ReadService(environment, replicas).serve();
         new PinService(environment, cluster.clock(), replicas).serve();
-        new AdminService(environment, replicas, host, warmUp).serve();
+        new AdminService(environment, replicas, host, warmUp, abandonments).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);

@@ -14,12 +14,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.protocol.ForceTabletRequest;
-import io.minitable.protocol.InspectReplicaRequest;
-import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.SetReplicasRequest;
-import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
@@ -218,36 +214,5 @@ class TabletFaultsTest {
                 .isLessThanOrEqualTo(100 << 10);
         assertThat(changes(cluster.led(0), from)).hasSizeBetween(10, 20).hasSize((int)
                 timestamps.stream().filter(timestamp -> timestamp > from).count());
-    }
-
-    @Test
-    void aForcedSurvivorGoesOnAloneWithAHigherVersionAndCanBeCopiedAgain() {
-        VirtualServers cluster = new VirtualServers(Map.of());
-        cluster.write(puts(0, 10, "a"));
-        Server survivor = cluster.follower(0);
-        cluster.awaitSameRows(0, survivor);
-        cluster.servers.subList(0, 3).stream()
-                .filter(server -> !server.equals(survivor))
-                .forEach(Server::losePower);
-        InspectReplicaResponse inspected = cluster.call(
-                survivor,
-                TabletAdminMethods.INSPECT,
-                InspectReplicaRequest.newBuilder().setTabletId(TABLET).build());
-
-        TabletDescriptor forced = cluster.call(
-                        survivor,
-                        TabletAdminMethods.FORCE,
-                        ForceTabletRequest.newBuilder()
-                                .setTabletId(TABLET)
-                                .setMembersIndex(inspected.getTablet().getMembersIndex())
-                                .setMinVersion(1L << 50)
-                                .build())
-                .getTablet();
-
-        assertThat(forced.getVotersList()).containsExactly(survivor.node());
-        assertThat(forced.getVersion()).isGreaterThan(1L << 50);
-        cluster.write(puts(10, 20, "a"));
-        cluster.place(0, List.of(survivor, cluster.servers.get(3)));
-        cluster.awaitSameRows(0, cluster.servers.get(3));
     }
 }

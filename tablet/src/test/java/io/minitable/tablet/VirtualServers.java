@@ -8,6 +8,7 @@ import static io.minitable.tablet.Requests.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -40,6 +41,7 @@ import io.minitable.simulation.FixedCluster;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import io.minitable.tablet.api.LocalTablet;
+import io.minitable.tablet.replica.AsideFolder;
 import io.minitable.tablet.storage.MemoryStore;
 import io.minitable.tablet.storage.Store;
 import java.time.Duration;
@@ -49,6 +51,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -71,6 +74,7 @@ final class VirtualServers {
 
     final class Server {
         final MemoryDisk log = new MemoryDisk();
+        final Map<String, ByteString> aside = new TreeMap<>();
         Store store;
         VirtualProcess process;
         FixedCluster cluster;
@@ -85,7 +89,7 @@ final class VirtualServers {
             process = started;
             cluster = new FixedCluster(process, List.of("controller"));
             cluster.publish(catalog);
-            role = TabletRole.start(process, cluster, log, store);
+            role = TabletRole.start(process, cluster, log, store, AsideFolder.in(aside));
         }
 
         NodeRef node() {

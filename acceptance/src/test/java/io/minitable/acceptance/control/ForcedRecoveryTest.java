@@ -2,16 +2,20 @@ package io.minitable.acceptance.control;
 
 import static io.minitable.acceptance.control.LoadedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ForcedRecoveryTest {
     private static final String ROWS = "SELECT id FROM notes %s ORDER BY id";
@@ -53,6 +57,72 @@ class ForcedRecoveryTest {
             patiently()
                     .until(() ->
                             cluster.value("SELECT state FROM minitable.tablets").equals("ready"));
+        }
+    }
+
+    @Test
+    void replicasThatAForceCouldNotSeeAreSetAsideAndTheirRowsCanBeSalvaged(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = TestCluster.start(2, 1, Map.of("controller.tablet_replicas", "1"))) {
+            cluster.execute(
+                    "CREATE TABLE notes (id integer PRIMARY KEY, body text)",
+                    "INSERT INTO notes VALUES (1, ''), (2, NULL)");
+            String force = "CALL minitable.force_tablet(%s, accept_data_loss => true"
+                    .formatted(cluster.value("SELECT tablet_id FROM minitable.tablets"));
+            LocalNode lost = cluster.node(cluster.value("SELECT leader FROM minitable.tablets"));
+            cluster.kill(lost);
+
+            assertThatThrownBy(() -> cluster.execute(force + ")")).hasMessageContaining("accept_empty");
+            cluster.execute(force + ", accept_empty => true)", "INSERT INTO notes VALUES (3, 'new')");
+            lost.launch();
+
+            patiently()
+                    .until(() -> cluster.value("SELECT count(*) FROM minitable.kept_data")
+                            .equals("1"));
+            assertThat(cluster.query(ROWS.formatted(""))).containsExactly(List.of("3"));
+            assertThat(cluster.value("SELECT detail FROM minitable.kept_data")).startsWith("2 rows of table \"notes\"");
+            try (Program salvage =
+                    Program.minitable(folder, "salvage", cluster.value("SELECT name FROM minitable.kept_data"))) {
+                assertThat(salvage.awaitExit(0).lines()).containsExactly("\"id\",\"body\"", "\"1\",\"\"", "\"2\",");
+            }
+        }
+    }
+
+    @Test
+    void controllersFromAnOldCopyReuseNoIdAndTheForgottenTableCanBeRecovered(@TempDir Path copies) throws Exception {
+        try (TestCluster cluster = TestCluster.start(3, 1, Map.of())) {
+            cluster.execute("CREATE TABLE docs (id integer PRIMARY KEY)", "INSERT INTO docs VALUES (1)");
+            List<LocalNode> controllers = cluster.nodes(RoleName.CONTROLLER);
+            controllers.forEach(cluster::pause);
+            for (LocalNode controller : controllers) {
+                TestCluster.copyTree(controller.dataDir(), copies.resolve(controller.name()));
+            }
+            controllers.forEach(cluster::resume);
+            cluster.execute(
+                    "CREATE TABLE notes (id integer PRIMARY KEY)",
+                    "INSERT INTO notes VALUES (1), (2)",
+                    "ALTER TABLE docs ADD COLUMN salary integer",
+                    "UPDATE docs SET salary = 4242");
+            cluster.createSamples("notes", "100%");
+            cluster.local().nodes().forEach(cluster::kill);
+            for (LocalNode controller : controllers) {
+                cluster.wipe(controller);
+                TestCluster.copyTree(copies.resolve(controller.name()), controller.dataDir());
+            }
+            cluster.restart();
+
+            cluster.execute(
+                    "CREATE TABLE visits (id integer PRIMARY KEY)",
+                    "ALTER TABLE docs ADD COLUMN clicks integer DEFAULT 0");
+            assertThat(cluster.query("SELECT * FROM visits")).isEmpty();
+            assertThat(cluster.query("SELECT * FROM docs")).containsExactly(List.of("1", "4242", "0"));
+            assertThat(cluster.value("SELECT 'visits'::regclass::oid < 100000")).isEqualTo("t");
+            patiently()
+                    .until(() -> cluster.value("SELECT count(*) FROM minitable.kept_data WHERE kind = 'set aside'")
+                            .equals("1"));
+            cluster.execute("CALL minitable.recover_table(%s, 'notes')"
+                    .formatted(cluster.value("SELECT table_id FROM minitable.kept_data WHERE name = 'notes'")));
+            assertThat(cluster.query(ROWS.formatted(""))).hasSize(2);
+            patiently().until(() -> sample(cluster).size() == 2);
         }
     }
 

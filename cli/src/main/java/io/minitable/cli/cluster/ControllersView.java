@@ -2,6 +2,7 @@ package io.minitable.cli.cluster;
 
 import io.minitable.node.NodeSummary;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.KeptData;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.TabletListing;
@@ -18,7 +19,11 @@ import java.util.Optional;
 
 /** What the controllers' leader knows of its cluster. Asking needs no gateway and no password. */
 record ControllersView(
-        Catalog catalog, List<NodeSummary> nodes, List<TabletListing> tablets, SampleStatusReply samples) {
+        Catalog catalog,
+        List<NodeSummary> nodes,
+        List<TabletListing> tablets,
+        SampleStatusReply samples,
+        List<KeptData> kept) {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
@@ -31,13 +36,15 @@ record ControllersView(
             var nodes = controllers.call(ControlMethods.LIST_NODES, all, ATTEMPT_TIMEOUT, TIMEOUT);
             var tablets = controllers.call(ControlMethods.LIST_TABLETS, all, ATTEMPT_TIMEOUT, TIMEOUT);
             var samples = controllers.call(KeeperMethods.SAMPLE_STATUS, all, ATTEMPT_TIMEOUT, TIMEOUT);
+            var kept = controllers.call(ControlMethods.LIST_KEPT_DATA, all, ATTEMPT_TIMEOUT, TIMEOUT);
             return new ControllersView(
                     new Catalog(Futures.await(catalog).getCatalog()),
                     Futures.await(nodes).getNodesList().stream()
                             .map(NodeSummary::of)
                             .toList(),
                     Futures.await(tablets).getTabletsList(),
-                    Futures.await(samples));
+                    Futures.await(samples),
+                    Futures.await(kept).getKeptList());
         }
     }
 }

@@ -26,7 +26,12 @@ final class TablesStatus {
     }
 
     static String of(ControllersView view) {
-        return view.catalog().tables().isEmpty() ? "There are no tables." : new TablesStatus(view).describe();
+        String tables = view.catalog().tables().isEmpty() ? "There are no tables." : new TablesStatus(view).describe();
+        TextTable kept = new TextTable("KEPT", "NAME", "NODES", "DETAIL");
+        view.kept()
+                .forEach(data -> kept.add(
+                        data.getKind(), data.getName(), String.join(",", data.getNodesList()), data.getDetail()));
+        return kept.isEmpty() ? tables : tables + "\n\n" + kept;
     }
 
     private String describe() {

@@ -1,22 +1,33 @@
 package io.minitable.control.agent;
 
+import io.minitable.core.MinitableException;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NoAnswerException;
+import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Keeps a node's copy of the catalog current by long polling. Its version only ever rises. */
+/**
+ * Keeps a node's copy of the catalog current by long polling, and on its disk. Its version only ever rises, and it takes
+ * none from controllers that have forgotten the one before.
+ */
 final class CatalogFollower {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogFollower.class);
+
     /** Longer than the leader holds a poll. */
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(15);
 
@@ -27,18 +38,30 @@ final class CatalogFollower {
     private final ControllerChannel controllers;
     private final List<Consumer<Catalog>> subscribers = new ArrayList<>();
     private volatile Catalog current = Catalog.EMPTY;
-    private long clusterId = ClusterIdStore.NONE;
+    private final NodeMemory memory;
+    private final Worker disk;
+    private CatalogState remembered;
+    private CompletableFuture<Void> saved = Futures.done();
+    private long clusterId = NodeMemory.NO_CLUSTER;
     private int pollGeneration;
     private boolean reading;
     private @Nullable CompletableFuture<Catalog> nextRead;
 
-    CatalogFollower(Loop loop, ControllerChannel controllers) {
+    CatalogFollower(Loop loop, ControllerChannel controllers, NodeMemory memory, Worker disk) throws IOException {
+        this.memory = memory;
+        this.disk = disk;
+        this.remembered = memory.catalog();
         this.loop = loop;
         this.controllers = controllers;
     }
 
     Catalog current() {
         return current;
+    }
+
+    /** The last catalog that this node had. One from before a restart is not used, since it may be any age. */
+    CatalogState remembered() {
+        return remembered;
     }
 
     void subscribe(Loop listenerLoop, Consumer<Catalog> listener) {
@@ -79,6 +102,7 @@ final class CatalogFollower {
         controllers
                 .call(ControlMethods.READ_CATALOG, request(false), READ_TIMEOUT)
                 .thenApply(this::accept)
+                .thenCompose(catalog -> saved.thenApply(_ -> catalog))
                 .whenComplete((catalog, failure) -> {
                     reading = false;
                     startRead();
@@ -110,9 +134,27 @@ final class CatalogFollower {
         }
         if (response.getCatalog().getVersion() > current.version()) {
             Catalog newer = new Catalog(response.getCatalog());
+            if (!newer.accountsFor(remembered.getVersion())) {
+                throw new NoAnswerException("the controllers", "they have forgotten this node's catalog", false);
+            }
             current = newer;
+            remember(newer.state());
             subscribers.forEach(subscriber -> subscriber.accept(newer));
         }
         return current;
+    }
+
+    /** A full disk must not keep the node from following the catalog, and the other nodes remember it too. */
+    private void remember(CatalogState newer) {
+        remembered = newer;
+        saved = saved.thenCompose(_ -> newer.getVersion() < remembered.getVersion()
+                        ? Futures.done()
+                        : disk.run(() -> memory.saveCatalog(newer)))
+                .exceptionallyCompose(failure -> {
+                    LOG.warn(
+                            "The catalog cannot be saved: {}",
+                            MinitableException.from(failure).getMessage());
+                    return Futures.done();
+                });
     }
 }

@@ -5,14 +5,17 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
+import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Role;
+import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
@@ -39,34 +42,38 @@ public final class NodeAgent implements Cluster, Role {
     private static final double SHARP_CLOCK_SECONDS = 0.01;
 
     private static final Duration QUICK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration ASIDE_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration REMINDER_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_QUICK_HEARTBEATS = 3;
 
     private final Environment environment;
     private final List<String> controllerAddresses;
     private final NodeDescription description;
-    private final ClusterIdStore store;
+    private final NodeMemory memory;
+    private final Worker disk;
     private final ControllerChannel controllers;
     private final NodeClock clock;
     private final CatalogFollower catalog;
     private final Counter failedHeartbeats;
     private volatile long clusterId;
+    private List<KeptData> setAside = List.of();
     private int quickHeartbeatsLeft = MAX_QUICK_HEARTBEATS;
     private String lastComplaint = "";
     private long lastComplaintNanos;
     private volatile boolean stopped;
 
     private NodeAgent(
-            Environment environment,
-            List<String> controllerAddresses,
-            Collection<NodeRole> roles,
-            ClusterIdStore store) {
+            Environment environment, List<String> controllerAddresses, Collection<NodeRole> roles, NodeMemory memory)
+            throws IOException {
         this.environment = environment;
         this.controllerAddresses = List.copyOf(controllerAddresses);
         this.description = describe(environment, roles);
-        this.store = store;
+        this.memory = memory;
+        this.disk = environment.newWorker("node-memory", 1);
+        this.clusterId = memory.clusterId();
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
         this.clock = new NodeClock(environment.loop()::nanoTime);
-        this.catalog = new CatalogFollower(environment.loop(), controllers);
+        this.catalog = new CatalogFollower(environment.loop(), controllers, memory, disk);
         this.failedHeartbeats = Counter.builder("minitable.node.heartbeats.failed")
                 .description("Heartbeats that no leader of the controllers accepted")
                 .register(environment.meters());
@@ -81,22 +88,28 @@ public final class NodeAgent implements Cluster, Role {
     /** Returns at once; the catalog and the clock come when a controller answers. */
     public static NodeAgent start(
             Environment environment, List<String> controllerAddresses, Collection<NodeRole> roles, Path dataDir) {
-        return start(environment, controllerAddresses, roles, new ClusterIdFile(dataDir));
+        return start(environment, controllerAddresses, roles, new FolderMemory(dataDir));
     }
 
     public static NodeAgent start(
-            Environment environment,
-            List<String> controllerAddresses,
-            Collection<NodeRole> roles,
-            ClusterIdStore store) {
-        NodeAgent agent = new NodeAgent(environment, controllerAddresses, roles, store);
+            Environment environment, List<String> controllerAddresses, Collection<NodeRole> roles, NodeMemory memory) {
         try {
-            agent.clusterId = store.read();
+            NodeAgent agent = new NodeAgent(environment, controllerAddresses, roles, memory);
+            environment.loop().execute(agent::sendHeartbeat);
+            environment.loop().execute(agent::lookAside);
+            return agent;
         } catch (IOException unreadable) {
             throw new UncheckedIOException(unreadable);
         }
-        environment.loop().execute(agent::sendHeartbeat);
-        return agent;
+    }
+
+    private void lookAside() {
+        if (!stopped) {
+            disk.call(memory::setAside).whenComplete((found, failure) -> {
+                setAside = failure == null ? found : setAside;
+                environment.loop().schedule(ASIDE_INTERVAL, this::lookAside);
+            });
+        }
     }
 
     private static NodeDescription describe(Environment environment, Collection<NodeRole> roles) {
@@ -128,31 +141,43 @@ public final class NodeAgent implements Cluster, Role {
                 .setNode(description)
                 .setClusterId(clusterId)
                 .setAskedAtMicros(askedAtMicros)
+                .setCatalogVersion(catalog.current().version())
+                .setRememberedVersion(catalog.remembered().getVersion())
+                .addAllSetAside(setAside)
                 .build();
         return controllers
                 .call(ControlMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
-                .thenCompose(response -> response.getAskedAtMicros() != 0
-                        ? beat(response.getAskedAtMicros())
-                        : join(response.getClusterId()).thenRun(() -> accept(response, sentNanos)));
+                .thenCompose(response -> {
+                    if (response.getWantsReminder()) {
+                        return remind().thenCompose(_ -> beat(0));
+                    }
+                    return response.getAskedAtMicros() != 0
+                            ? beat(response.getAskedAtMicros())
+                            : join(response.getClusterId()).thenRun(() -> accept(response, sentNanos));
+                });
+    }
+
+    private CompletableFuture<Empty> remind() {
+        LOG.warn(
+                "The controllers know nothing of catalog version {}, which this node had",
+                catalog.remembered().getVersion());
+        return controllers.call(ControlMethods.REMIND, catalog.remembered(), REMINDER_TIMEOUT, REMINDER_TIMEOUT);
     }
 
     private CompletableFuture<Void> join(long answeringClusterId) {
         if (clusterId == answeringClusterId) {
             return Futures.done();
         }
-        if (clusterId != ClusterIdStore.NONE) {
+        if (belongsToCluster()) {
             String reason = ("this data folder belongs to cluster %016x, but the controllers at %s lead cluster %016x. "
                             + "Join the folder's own controllers, or start with an empty folder")
                     .formatted(clusterId, controllerAddresses, answeringClusterId);
             throw environment.halt(reason, SqlState.CONFIGURATION_ERROR.error("wrong cluster"));
         }
         clusterId = answeringClusterId;
-        return environment
-                .newWorker("cluster-id", 1)
-                .run(() -> store.write(answeringClusterId))
-                .exceptionally(failure -> {
-                    throw environment.halt("the cluster's id cannot be saved", failure);
-                });
+        return disk.run(() -> memory.saveClusterId(answeringClusterId)).exceptionally(failure -> {
+            throw environment.halt("the cluster's id cannot be saved", failure);
+        });
     }
 
     private void accept(HeartbeatResponse response, long sentNanos) {
@@ -187,7 +212,7 @@ public final class NodeAgent implements Cluster, Role {
 
     /** Whether a cluster has ever accepted this data folder. */
     public boolean belongsToCluster() {
-        return clusterId != ClusterIdStore.NONE;
+        return clusterId != NodeMemory.NO_CLUSTER;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.minitable.control.group;
 import io.minitable.control.clock.Timeline;
 import io.minitable.control.leader.ControlLog;
 import io.minitable.control.state.ControlState;
+import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ProbeControllerResponse;
@@ -54,6 +55,14 @@ final class ClockTakeover {
         ControlCommand.TakeOver.Builder command = ControlCommand.TakeOver.newBuilder()
                 .setClusterId(environment.random().nextLong(1, Long.MAX_VALUE))
                 .setClock(timeline.state(environment.loop().nanoTime()));
+        if (state.clusterId() != 0
+                && timeline.unbrokenSinceMicros() != state.clock().getUnbrokenSinceMicros()) {
+            // No controller has run on from the last epoch, so all their disks may be old copies.
+            long passed = Math.max(
+                    timeline.startMicros(),
+                    Math.max(state.nextId(), state.catalog().version()));
+            command.setSkipTo(passed + environment.random().nextLong(1, Micros.PER_SECOND));
+        }
         return log.propose(ControlCommand.newBuilder().setTakeOver(command)).thenApply(_ -> timeline);
     }
 

@@ -7,6 +7,7 @@ import io.minitable.control.leader.ControlSettings;
 import io.minitable.control.leader.Leader;
 import io.minitable.control.leader.Term;
 import io.minitable.control.plugin.ControlContext;
+import io.minitable.control.plugin.ControlContext.Member;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.state.ControlState;
 import io.minitable.control.state.TableTablets;
@@ -14,7 +15,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
-import io.minitable.protocol.Empty;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.PluginBytes;
@@ -98,7 +98,7 @@ public final class Leadership implements ControlContext {
             return;
         }
         CompletableFuture<Void> prepared = historyLost
-                ? termLog.propose(ControlCommand.newBuilder().setSkipLostHistory(Empty.getDefaultInstance()))
+                ? termLog.propose(ControlCommand.newBuilder().setForceControllers(environment.wallClockMicros()))
                         .thenRun(() -> historyLost = false)
                 : Futures.done();
         prepared.thenCompose(_ -> takeover.run(termLog)).whenComplete((timeline, failure) -> {

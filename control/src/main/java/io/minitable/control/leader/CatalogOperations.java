@@ -71,6 +71,7 @@ final class CatalogOperations {
         if (change.hasAddColumn()) {
             // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.
             var _ = Messages.column(change.getAddColumn().getColumn());
+            requireWitness(change.getAddColumn().getTable());
         }
         if (!change.hasCreateTable()) {
             return commit(command);
@@ -92,6 +93,21 @@ final class CatalogOperations {
         return term.log()
                 .propose(ControlCommand.newBuilder().setChangeCatalog(command))
                 .thenApply(result -> () -> progress(command.getRequestId(), command.getChange(), result.getId()));
+    }
+
+    /** If the controllers have forgotten a column, the table's servers remind them before a new one takes its place. */
+    private void requireWitness(String table) {
+        if (!nodes.hasHeardEveryone()) {
+            throw term.tryAgain();
+        }
+        long tableId = term.state().catalog().requireTable(table).id();
+        boolean witnessed = term.directory().table(tableId).orElseThrow().tablets().stream()
+                .flatMap(entry -> entry.getTablet().getVotersList().stream())
+                .anyMatch(voter -> nodes.isUp(voter.getId()));
+        if (!witnessed) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "all the tablet servers of \"" + table + "\" are down", "Start one, and add the column then.");
+        }
     }
 
     private boolean isStartingUp() {

@@ -1,20 +1,21 @@
 package io.minitable.control.leader;
 
-import io.minitable.control.state.TabletDirectory;
+import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
-import io.minitable.protocol.ForceTabletRequest;
-import io.minitable.protocol.InspectReplicaRequest;
+import io.minitable.protocol.ForceRequest;
 import io.minitable.protocol.InspectReplicaResponse;
+import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
-import io.minitable.rpc.Futures;
-import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.rpc.Messages;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,10 +26,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings back a tablet that cannot go on safely, at the price of what only its lost replicas had. The survivor with the
- * most complete log becomes the only voter, and repair adds the others. With no survivor, an empty tablet takes the keys.
+ * Brings back a tablet that cannot go on safely, at the price of what only its lost replicas had. The tablet is given up,
+ * and one with a new id takes its keys. That is made from the survivor with the most complete log, and repair adds the
+ * other replicas. With no survivor it is empty, if the operator accepts that.
  *
- * <p>The table's bands get new ids first, so its samples are rebuilt and never mix the two histories.
+ * <p>The catalog says which tablets were given up. The force is done once every node that is up has it.
  */
 final class ForcedRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
@@ -36,9 +38,11 @@ final class ForcedRecovery {
     /** An election or a restart ends within this, so a tablet that is leaderless for longer is stuck. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-    private static final Comparator<Survivor> LEAST_COMPLETE_FIRST = Comparator.<Survivor>comparingLong(
-                    survivor -> survivor.replica().getLastLogTerm())
-            .thenComparingLong(survivor -> survivor.replica().getLastLogIndex());
+    private static final Comparator<InspectReplicaResponse> LEAST_COMPLETE_FIRST =
+            Comparator.<InspectReplicaResponse>comparingLong(
+                            replica -> replica.getTablet().getTabletId())
+                    .thenComparingLong(InspectReplicaResponse::getLastLogTerm)
+                    .thenComparingLong(InspectReplicaResponse::getLastLogIndex);
 
     private final Term term;
     private final NodeTracker nodes;
@@ -46,15 +50,16 @@ final class ForcedRecovery {
     private final TabletCommands commands;
     private final PlacementDriver placement;
     private final CatalogOperations catalog;
+    private final TableLifecycle lifecycle;
     private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
-
-    private record Survivor(NodeRef node, InspectReplicaResponse replica) {}
 
     /** One request for one tablet. */
     private static final class Attempt {
         final long requestId;
         final Deadline notBefore = new Deadline();
-        String notice = "";
+
+        /** A version of the catalog that tells of the force, or 0. */
+        long catalogVersion;
 
         Attempt(long requestId) {
             this.requestId = requestId;
@@ -67,39 +72,50 @@ final class ForcedRecovery {
             TabletTracker tablets,
             TabletCommands commands,
             PlacementDriver placement,
-            CatalogOperations catalog) {
+            CatalogOperations catalog,
+            TableLifecycle lifecycle) {
         this.term = term;
         this.nodes = nodes;
         this.tablets = tablets;
         this.commands = commands;
         this.placement = placement;
         this.catalog = catalog;
+        this.lifecycle = lifecycle;
     }
 
-    CompletableFuture<Operation> begin(long requestId, long tabletId) {
-        Optional<Long> successorId = term.state()
-                .resultOf(requestId)
-                .filter(result -> !result.hasFailure())
-                .map(ControlResult::getId);
-        if (successorId.isEmpty()) {
-            var _ = term.directory().requireTablet(tabletId);
+    CompletableFuture<Operation> begin(long requestId, ForceRequest request) {
+        long tabletId = request.getTabletId();
+        if (term.state().resultOf(requestId).isPresent()) {
+            return Operation.of(progress(attempt(requestId, tabletId)));
         }
+        TabletEntry entry = term.directory().requireTablet(tabletId);
         Attempt attempt = attempt(requestId, tabletId);
-        Operation waiting = () -> progress(attempt, tabletId);
-        Optional<TabletDescriptor> stuck = term.directory()
-                .tablet(tabletId)
-                .map(TabletEntry::getTablet)
-                .filter(tablet -> tablets.leader(tablet).isEmpty());
         if (!attempt.notBefore.tryRenew(term.nowNanos(), PATIENCE)) {
-            return Operation.of(waiting);
+            return Operation.of(progress(attempt));
         }
-        if (stuck.isEmpty() && successorId.isEmpty()) {
+        if (tablets.leader(entry.getTablet()).isPresent()) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "tablet " + tabletId + " has a leader, so there is nothing to force",
                     "Lost replicas of a tablet that still has its majority are replaced by themselves.");
         }
-        return stuck.map(tablet -> recover(attempt, tablet).thenApply(_ -> waiting))
-                .orElseGet(() -> Operation.of(waiting));
+        // Learners and former members count too, and so do the replicas that it was to be made from.
+        return commands.inspect(
+                        nodes,
+                        tablets,
+                        replica ->
+                                replica.getTabletId() == tabletId || replica.getTabletId() == entry.getPredecessorId())
+                .thenCompose(found -> found.stream()
+                        .max(Comparator.comparing(TabletCommands.Found::replica, LEAST_COMPLETE_FIRST))
+                        .map(survivor -> CompletableFuture.completedFuture(fromSurvivor(entry.getTablet(), survivor)))
+                        .orElseGet(() -> fromNothing(entry.getTablet(), request.getAcceptEmpty())))
+                .thenCompose(command -> {
+                    LOG.warn("Forced by an operator: {}", command.getNotice());
+                    return term.log()
+                            .propose(ControlCommand.newBuilder()
+                                    .setForceTablet(
+                                            command.setRequestId(requestId).setTabletId(tabletId)));
+                })
+                .thenApply(_ -> progress(attempt));
     }
 
     private Attempt attempt(long requestId, long tabletId) {
@@ -112,55 +128,8 @@ final class ForcedRecovery {
         return attempt;
     }
 
-    private OperationResponse progress(Attempt attempt, long tabletId) {
-        boolean recovered = term.state()
-                .resultOf(attempt.requestId)
-                .map(result -> term.directory()
-                        .tablet(result.getId())
-                        .map(TabletEntry::getTablet)
-                        .map(tablet -> tablets.leader(tablet).isPresent())
-                        .orElse(true))
-                .orElse(false);
-        return recovered
-                ? Operation.done(attempt.notice)
-                : Operation.waiting("tablet " + tabletId + " is being recovered");
-    }
-
-    private CompletableFuture<?> recover(Attempt attempt, TabletDescriptor tablet) {
-        ControlCommand.ForceTablet.Builder command = ControlCommand.ForceTablet.newBuilder()
-                .setRequestId(attempt.requestId)
-                .setTabletId(tablet.getTabletId());
-        return findSurvivor(tablet)
-                .thenCompose(survivor -> survivor.isPresent()
-                        ? forceSurvivor(attempt, tablet, survivor.get(), command)
-                        : startEmpty(attempt, tablet, command));
-    }
-
-    /** Asks every server that is up and has a replica, learners and former members too. All of them have to answer. */
-    private CompletableFuture<Optional<Survivor>> findSurvivor(TabletDescriptor tablet) {
-        InspectReplicaRequest request = InspectReplicaRequest.newBuilder()
-                .setTabletId(tablet.getTabletId())
-                .build();
-        if (NodeTracker.ids(tablet.getVotersList()).stream()
-                .anyMatch(id -> nodes.isUp(id) && !tablets.hasReported(id))) {
-            throw term.tryAgain();
-        }
-        List<CompletableFuture<Survivor>> answers = tablets.inventories().stream()
-                .filter(inventory -> nodes.isUp(inventory.node().getId())
-                        && inventory.replicas().containsKey(tablet.getTabletId()))
-                .map(inventory -> commands.ask(inventory.node(), TabletAdminMethods.INSPECT, request)
-                        .thenApply(answer -> new Survivor(inventory.node(), answer.orElseThrow(term::tryAgain))))
-                .toList();
-        return Futures.all(answers)
-                .thenApply(all -> all.stream()
-                        .filter(survivor -> survivor.replica().getHasData())
-                        .max(LEAST_COMPLETE_FIRST));
-    }
-
-    private CompletableFuture<ControlResult> forceSurvivor(
-            Attempt attempt, TabletDescriptor tablet, Survivor survivor, ControlCommand.ForceTablet.Builder command) {
+    private ControlCommand.ForceTablet.Builder fromSurvivor(TabletDescriptor tablet, TabletCommands.Found survivor) {
         TabletDescriptor held = survivor.replica().getTablet();
-        long highestVersion = tablet.getVersion();
         for (TabletDescriptor child :
                 term.directory().table(tablet.getTableId()).orElseThrow().coveredBy(held)) {
             if (tablets.leader(child).isPresent()) {
@@ -169,40 +138,82 @@ final class ForcedRecovery {
                                 .formatted(survivor.node().getName(), child.getTabletId()),
                         "Bring back a newer replica, or stop that node to start the tablet empty.");
             }
-            highestVersion = Math.max(highestVersion, child.getVersion());
         }
-        ForceTabletRequest force = ForceTabletRequest.newBuilder()
-                .setTabletId(tablet.getTabletId())
-                .setMembersIndex(held.getMembersIndex())
-                .setMinVersion(highestVersion + TabletDirectory.FORCED_VERSION_STEP)
-                .build();
-        String notice = "tablet %d continues from the replica on %s; its writes after %s may be lost"
-                .formatted(
-                        tablet.getTabletId(),
-                        survivor.node().getName(),
-                        Micros.toInstant(survivor.replica().getLastTimestamp()));
-        return commit(attempt, command.setSurvivor(held), notice)
-                .thenCompose(result -> commands.send(survivor.node(), TabletAdminMethods.FORCE, force)
-                        .thenApply(_ -> result));
+        long lastTimestamp = survivor.replica().getLastTimestamp();
+        return ControlCommand.ForceTablet.newBuilder()
+                .setSurvivor(ControlCommand.Survivor.newBuilder()
+                        .setNode(survivor.node())
+                        .setTablet(held)
+                        .setLastTimestamp(lastTimestamp))
+                .setNotice("tablet %d continues from the replica on %s; its writes after %s may be lost"
+                        .formatted(tablet.getTabletId(), survivor.node().getName(), Micros.toInstant(lastTimestamp)));
     }
 
-    private CompletableFuture<ControlResult> startEmpty(
-            Attempt attempt, TabletDescriptor tablet, ControlCommand.ForceTablet.Builder command) {
+    private CompletableFuture<ControlCommand.ForceTablet.Builder> fromNothing(
+            TabletDescriptor tablet, boolean acceptEmpty) {
+        if (!acceptEmpty) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "no server that is up has a replica of tablet %d, which was on %s"
+                            .formatted(
+                                    tablet.getTabletId(),
+                                    String.join(", ", TabletChanges.names(tablet.getVotersList()))),
+                    "Bring one of them back. To give its keys to an empty tablet instead, pass accept_empty => true.");
+        }
         catalog.requireEnoughServers();
-        String notice = "no replica of tablet " + tablet.getTabletId()
-                + " is left; all its rows are lost, and an empty tablet takes its keys";
         return placement
                 .placeNew(1)
-                .thenCompose(placed -> commit(
-                        attempt,
-                        command.setEmptyOn(ControlCommand.NodeSet.newBuilder().addAllNodes(placed.getFirst())),
-                        notice));
+                .thenApply(placed -> ControlCommand.ForceTablet.newBuilder()
+                        .setEmptyOn(ControlCommand.NodeSet.newBuilder().addAllNodes(placed.getFirst()))
+                        .setNotice("no replica of tablet " + tablet.getTabletId()
+                                + " is left; all its rows are lost, and an empty tablet takes its keys"));
     }
 
-    private CompletableFuture<ControlResult> commit(
-            Attempt attempt, ControlCommand.ForceTablet.Builder command, String notice) {
-        attempt.notice = notice + "; the table's samples are being rebuilt";
-        LOG.warn("Forced by an operator: {}", attempt.notice);
-        return term.log().propose(ControlCommand.newBuilder().setForceTablet(command));
+    private Operation progress(Attempt attempt) {
+        return () -> term.state()
+                .resultOf(attempt.requestId)
+                .map(result -> progress(attempt, result))
+                .orElseGet(() -> Operation.waiting("the tablet may yet find a leader"));
+    }
+
+    private OperationResponse progress(Attempt attempt, ControlResult result) {
+        if (result.hasFailure()) {
+            throw Messages.error(result.getFailure());
+        }
+        if (attempt.catalogVersion == 0) {
+            attempt.catalogVersion = term.state().catalog().version();
+        }
+        Optional<TabletEntry> unled = term.directory().tablet(result.getId()).filter(entry -> !entry.getStarted());
+        if (unled.isPresent()) {
+            return awaitStart(unled.get());
+        }
+        List<String> unreached = new ArrayList<>();
+        for (NodeRecord record : nodes.unawareOf(attempt.catalogVersion)) {
+            NodeRef node = NodeRegistry.refOf(record);
+            if (nodes.isUp(node.getId())) {
+                return Operation.waiting(node.getName() + " has not heard of the force");
+            } else if (NodeRegistry.hasRole(record, NodeRole.GATEWAY)) {
+                unreached.add(node.getName());
+            }
+        }
+        return Operation.done("%s; the new tablet is %d, and the table's samples are being rebuilt%s"
+                .formatted(
+                        result.getNotice(),
+                        result.getId(),
+                        unreached.isEmpty()
+                                ? ""
+                                : "; these gateways are out of reach, and have not been told: "
+                                        + String.join(", ", unreached)));
+    }
+
+    private OperationResponse awaitStart(TabletEntry entry) {
+        TabletDescriptor successor = entry.getTablet();
+        if (entry.getPredecessorId() != 0 && !nodes.isUp(successor.getVoters(0).getId())) {
+            throw SqlState.OUTCOME_UNKNOWN.error(
+                    "the tablet was forced, but %s went down before it had started the new tablet %d"
+                            .formatted(successor.getVoters(0).getName(), successor.getTabletId()),
+                    "Bring that server back, or force the new tablet.");
+        }
+        lifecycle.startOrSeal(term.directory().table(successor.getTableId()).orElseThrow(), entry);
+        return Operation.waiting("tablet " + successor.getTabletId() + " is starting");
     }
 }

@@ -4,12 +4,15 @@ import io.minitable.control.clock.Timeline;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
+import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.ListTabletsResponse;
 import io.minitable.protocol.LocateRequest;
@@ -53,6 +56,8 @@ public final class Leader {
     private final PlacementOperations placementOperations;
     private final ForcedRecovery forcedRecovery;
     private final Listings listings;
+    private final Reminders reminders;
+    private final KeptDataKeeper kept;
     private final CatalogPolls polls;
     private final Deadline nextCeiling = new Deadline();
 
@@ -75,9 +80,11 @@ public final class Leader {
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
         catalogOperations = new CatalogOperations(term, nodes, tablets, placement, lifecycle);
         placementOperations = new PlacementOperations(term, survey, nodes, tablets, changes);
-        forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations);
+        forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
+        reminders = new Reminders(term, tablets);
+        kept = new KeptDataKeeper(term, nodes, tablets, commands);
         listings = new Listings(term, survey, nodes, tablets);
-        rounds = new Rounds(term, survey, nodes, tablets, lifecycle, placement, listings);
+        rounds = new Rounds(term, survey, nodes, tablets, lifecycle, placement, listings, kept);
         rounds.scheduleNext();
         polls = new CatalogPolls(term);
         timer = term.environment().loop().every(TICK, this::tick);
@@ -94,6 +101,7 @@ public final class Leader {
         }
         tablets.record();
         changes.pursueMoves();
+        reminders.announceForce();
     }
 
     /** Any thread may ask. */
@@ -104,6 +112,11 @@ public final class Leader {
     /** Any thread may ask. */
     public int countNodes(String state) {
         return rounds.countNodes(state);
+    }
+
+    /** Any thread may ask. */
+    public int countKeptData() {
+        return kept.count();
     }
 
     public void afterApply() {
@@ -151,13 +164,17 @@ public final class Leader {
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {
             return CompletableFuture.completedFuture(response.build());
         }
+        if (!term.state().catalog().accountsFor(request.getRememberedVersion())) {
+            return CompletableFuture.completedFuture(
+                    HeartbeatResponse.newBuilder().setWantsReminder(true).build());
+        }
         long nowMicros = timeline.nowMicros(term.nowNanos());
         if (!nodes.isRegisteredAs(request.getNode())
                 && !applicants.admit(request.getNode().getNode(), request.getAskedAtMicros(), nowMicros)) {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setAskedAtMicros(nowMicros).build());
         }
-        return nodes.heardFrom(request.getNode())
+        return nodes.heardFrom(request)
                 .thenApply(_ -> response.setClock(clockUnderCeiling())
                         .setCatalogVersion(term.state().catalog().version())
                         .build());
@@ -219,6 +236,15 @@ public final class Leader {
         return term.log().barrier().thenCompose(_ -> listings.nodes());
     }
 
+    public CompletableFuture<ListKeptDataResponse> listKeptData() {
+        return read(
+                () -> ListKeptDataResponse.newBuilder().addAllKept(kept.list()).build());
+    }
+
+    public CompletableFuture<Empty> remind(CatalogState remembered) {
+        return reminders.accept(remembered);
+    }
+
     private <R> CompletableFuture<R> read(Supplier<R> answer) {
         return term.log().barrier().thenApply(_ -> answer.get());
     }
@@ -232,6 +258,9 @@ public final class Leader {
     }
 
     private CompletableFuture<Operation> begin(OperationRequest request) {
+        if (!term.state().catalog().accountsFor(request.getCatalogVersion())) {
+            throw term.tryAgain();
+        }
         return switch (request.getOperationCase()) {
             case CHANGE_CATALOG -> catalogOperations.begin(request.getRequestId(), request.getChangeCatalog());
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
@@ -239,6 +268,8 @@ public final class Leader {
             case DRAIN_NODE -> placementOperations.drain(request.getDrainNode(), request.getBegun());
             case UNDRAIN_NODE -> placementOperations.undrain(request.getUndrainNode());
             case FORCE_TABLET -> forcedRecovery.begin(request.getRequestId(), request.getForceTablet());
+            case RECOVER_TABLE -> kept.recover(request.getRequestId(), request.getRecoverTable());
+            case DISCARD_TABLE -> kept.discard(request.getRequestId(), request.getDiscardTable());
             case OPERATION_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");
         };
     }

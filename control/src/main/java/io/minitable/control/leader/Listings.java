@@ -50,7 +50,10 @@ final class Listings {
         if (routes.isEmpty()) {
             throw term.tryAgain();
         }
-        return LocateResponse.newBuilder().addAllRoutes(routes).build();
+        return LocateResponse.newBuilder()
+                .addAllRoutes(routes)
+                .addAllAbandonedTabletIds(table.abandonedIds())
+                .build();
     }
 
     List<TabletRoute> routes(long tableId) {

@@ -7,6 +7,8 @@ import io.minitable.control.placement.SlowServers;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.HeartbeatRequest;
+import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
@@ -37,6 +39,7 @@ final class NodeTracker {
     private final Term term;
     private final Map<Long, Long> lastHeardNanos = new HashMap<>();
     private final Map<Long, TabletServerReport> vitals = new LinkedHashMap<>();
+    private final Map<Long, HeartbeatRequest> heartbeats = new LinkedHashMap<>();
     private final Set<Long> reportedDown = new HashSet<>();
     private final SlowServers slowServers = new SlowServers();
     private long listeningSinceNanos;
@@ -57,7 +60,9 @@ final class NodeTracker {
     }
 
     /** Completes once the node is registered as it describes itself. */
-    CompletableFuture<Void> heardFrom(NodeDescription description) {
+    CompletableFuture<Void> heardFrom(HeartbeatRequest heartbeat) {
+        NodeDescription description = heartbeat.getNode();
+        heartbeats.put(description.getNode().getId(), heartbeat);
         NodeRef node = description.getNode();
         if (isRegisteredAs(description)) {
             lastHeardNanos.put(node.getId(), term.nowNanos());
@@ -136,6 +141,7 @@ final class NodeTracker {
         var _ = term.log().propose(ControlCommand.newBuilder().setForgetNodeId(nodeId));
         lastHeardNanos.remove(nodeId);
         vitals.remove(nodeId);
+        heartbeats.remove(nodeId);
         reportedDown.remove(nodeId);
     }
 
@@ -146,6 +152,27 @@ final class NodeTracker {
                         .allMatch(record -> record.getReplaced()
                                 || lastHeardNanos.containsKey(
                                         NodeRegistry.refOf(record).getId()));
+    }
+
+    /** The present nodes that have not said that they use this version of the catalog, or a later one. */
+    List<NodeRecord> unawareOf(long catalogVersion) {
+        return term.state().nodes().all().stream()
+                .filter(record -> !record.getReplaced())
+                .filter(record -> heartbeats
+                                .getOrDefault(NodeRegistry.refOf(record).getId(), HeartbeatRequest.getDefaultInstance())
+                                .getCatalogVersion()
+                        < catalogVersion)
+                .toList();
+    }
+
+    /** The files that the nodes have moved aside, as each last said. */
+    List<KeptData> setAside() {
+        return heartbeats.values().stream()
+                .flatMap(heartbeat -> heartbeat.getSetAsideList().stream()
+                        .map(kept -> kept.toBuilder()
+                                .addNodes(heartbeat.getNode().getNode().getName())
+                                .build()))
+                .toList();
     }
 
     Duration listeningFor() {

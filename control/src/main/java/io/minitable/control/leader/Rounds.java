@@ -23,6 +23,7 @@ final class Rounds {
     private final TableLifecycle lifecycle;
     private final PlacementDriver placement;
     private final Listings listings;
+    private final KeptDataKeeper kept;
     private volatile Map<String, Integer> tabletsByState = Map.of();
     private volatile Map<String, Integer> nodesByState = Map.of();
 
@@ -33,7 +34,8 @@ final class Rounds {
             TabletTracker tablets,
             TableLifecycle lifecycle,
             PlacementDriver placement,
-            Listings listings) {
+            Listings listings,
+            KeptDataKeeper kept) {
         this.term = term;
         this.survey = survey;
         this.nodes = nodes;
@@ -41,6 +43,7 @@ final class Rounds {
         this.lifecycle = lifecycle;
         this.placement = placement;
         this.listings = listings;
+        this.kept = kept;
     }
 
     /** They go on until the survey is closed. */
@@ -76,6 +79,7 @@ final class Rounds {
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         tablets.prune();
+                        kept.review();
                         scheduleNext(pass.repaired() ? SHORTEST_PAUSE : usualPause());
                     } else if (!(MinitableException.from(failure) instanceof NotLeaderException)) {
                         throw term.environment().halt("a round of the controllers failed", failure);

@@ -2,6 +2,7 @@ package io.minitable.control.leader;
 
 import io.minitable.control.placement.Server.Liveness;
 import io.minitable.control.state.TableTablets;
+import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
@@ -11,6 +12,7 @@ import io.minitable.protocol.SealTabletRequest;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletReplicaReport;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +20,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts the tablets of new tables, seals those of retired ones, and deletes the replicas that nothing needs. */
+/** Starts the tablets of new tables, seals those of retired ones, and removes the replicas that nothing needs. */
 final class TableLifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(TableLifecycle.class);
     private static final Duration CREATE_INTERVAL = Duration.ofMillis(500);
@@ -39,7 +41,9 @@ final class TableLifecycle {
     }
 
     void startOrSeal(TableTablets table, TabletEntry entry) {
-        if (!entry.getStarted()) {
+        if (entry.getPredecessorId() != 0) {
+            succeed(table, entry);
+        } else if (!entry.getStarted()) {
             // A write to the new generation must not be followed by a read of the old one.
             if (!table.isRetired()
                     && term.directory().unsealedPredecessor(table).isEmpty()) {
@@ -55,6 +59,27 @@ final class TableLifecycle {
         if (table.tablets().size() <= Survey.TABLETS_PER_TASK) {
             List.copyOf(table.tablets()).forEach(entry -> startOrSeal(table, entry));
         }
+    }
+
+    /** Has a forced tablet's survivor become this tablet. */
+    private void succeed(TableTablets table, TabletEntry entry) {
+        TabletDescriptor successor = entry.getTablet();
+        if (tablets.status(successor.getTabletId()).nextCommand.tryRenew(term.nowNanos(), CREATE_INTERVAL)) {
+            commands.send(
+                    successor.getVoters(0),
+                    TabletAdminMethods.ABANDON,
+                    abandonment(table, entry.getPredecessorId())
+                            .setSuccessor(successor)
+                            .build());
+        }
+    }
+
+    private AbandonReplicaRequest.Builder abandonment(TableTablets table, long tabletId) {
+        AbandonReplicaRequest.Builder request = AbandonReplicaRequest.newBuilder()
+                .setTabletId(tabletId)
+                .setInheritedUntil(table.inheritedUntil(tabletId));
+        term.state().catalog().table(table.id()).ifPresent(found -> request.setTable(found.descriptor()));
+        return request;
     }
 
     private void create(TabletDescriptor tablet) {
@@ -125,8 +150,16 @@ final class TableLifecycle {
         NodeRef node = inventory.node();
         if (nodes.isUp(node.getId())) {
             for (TabletReplicaReport replica : inventory.replicas().values()) {
-                deletion(node.getId(), replica)
-                        .ifPresent(request -> commands.send(node, TabletAdminMethods.DELETE_REPLICA, request));
+                Optional<TableTablets> table = term.directory().table(replica.getTableId());
+                if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
+                    deletion(node.getId(), replica)
+                            .ifPresent(request -> commands.send(node, TabletAdminMethods.DELETE_REPLICA, request));
+                } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
+                    commands.send(
+                            node,
+                            TabletAdminMethods.ABANDON,
+                            abandonment(table.get(), replica.getTabletId()).build());
+                }
             }
         }
     }
@@ -152,12 +185,14 @@ final class TableLifecycle {
                         .build());
     }
 
+    /** Only a table that this history made, and no longer has, is known to have been dropped. */
     private boolean isDiscarded(TabletReplicaReport replica) {
         long tableId = replica.getTableId();
-        return term.directory()
-                .table(tableId)
-                .map(table -> table.hasAbandoned(replica.getTabletId()))
-                .orElse(tableId != 0 && tableId < term.state().nextId());
+        Catalog catalog = term.state().catalog();
+        return tableId != 0
+                && term.directory().table(tableId).isEmpty()
+                && catalog.gaveOut(tableId)
+                && catalog.keptTable(tableId).isEmpty();
     }
 
     static boolean isMember(TabletDescriptor tablet, long nodeId) {

@@ -2,14 +2,24 @@ package io.minitable.control.leader;
 
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Counter;
+import io.minitable.control.placement.Server;
 import io.minitable.core.MinitableException;
+import io.minitable.protocol.InspectReplicaRequest;
+import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletAdminResponse;
 import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletReplicaReport;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +32,37 @@ final class TabletCommands {
 
     private final Term term;
 
+    /** A replica that has data, as its node described it just now. */
+    record Found(NodeRef node, InspectReplicaResponse replica) {}
+
     TabletCommands(Term term) {
         this.term = term;
+    }
+
+    /** Asks about each such replica on a server that is up. All have to answer, or the caller is to try again. */
+    CompletableFuture<List<Found>> inspect(
+            NodeTracker nodes, TabletTracker tablets, Predicate<TabletReplicaReport> wanted) {
+        List<CompletableFuture<Found>> answers = new ArrayList<>();
+        for (Server server : nodes.servers(NodeRole.TABLET)) {
+            if (server.up() && !tablets.hasReported(server.id())) {
+                throw term.tryAgain();
+            }
+        }
+        for (TabletTracker.Inventory inventory : tablets.inventories()) {
+            for (TabletReplicaReport replica : inventory.replicas().values()) {
+                if (wanted.test(replica) && nodes.isUp(inventory.node().getId())) {
+                    InspectReplicaRequest request = InspectReplicaRequest.newBuilder()
+                            .setTabletId(replica.getTabletId())
+                            .build();
+                    answers.add(ask(inventory.node(), TabletAdminMethods.INSPECT, request)
+                            .thenApply(answer -> new Found(inventory.node(), answer.orElseThrow(term::tryAgain))));
+                }
+            }
+        }
+        return Futures.all(answers)
+                .thenApply(all -> all.stream()
+                        .filter(found -> found.replica().getHasData())
+                        .toList());
     }
 
     /** Completes with the descriptor in the answer; empty if there is none, or no answer. */

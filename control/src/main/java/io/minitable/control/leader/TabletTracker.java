@@ -13,10 +13,12 @@ import io.minitable.protocol.TabletServerReportResponse;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Takes the tablet servers' reports: who leads each tablet and who holds what. New descriptors go to the directory. */
 final class TabletTracker {
@@ -27,6 +29,7 @@ final class TabletTracker {
     private final Map<Long, TabletStatus> statuses = new HashMap<>();
     private final Map<Long, Inventory> inventories = new LinkedHashMap<>();
     private final Map<Long, TabletDescriptor> unrecorded = new LinkedHashMap<>();
+    private final Set<Long> owingFullReports = new HashSet<>();
     private boolean recording;
 
     /** The replicas on one server. */
@@ -71,10 +74,18 @@ final class TabletTracker {
         }
         nodes.noteVitals(report);
         record();
-        return TabletServerReportResponse.getDefaultInstance();
+        return TabletServerReportResponse.newBuilder()
+                .setWantFull(owingFullReports.contains(nodeId))
+                .build();
+    }
+
+    /** For when the directory would now take reports that it passed over, which no server repeats by itself. */
+    void askForFullReports() {
+        owingFullReports.addAll(inventories.keySet());
     }
 
     void forget(long nodeId) {
+        owingFullReports.remove(nodeId);
         Inventory inventory = inventories.remove(nodeId);
         if (inventory != null) {
             inventory.replicas().keySet().forEach(tabletId -> status(tabletId).noLongerLedBy(nodeId));
@@ -88,7 +99,7 @@ final class TabletTracker {
     }
 
     private void note(TabletDescriptor tablet) {
-        if (term.directory().isNews(tablet)) {
+        if (term.directory().isNews(tablet) || term.state().isStray(tablet)) {
             unrecorded.merge(
                     tablet.getTabletId(), tablet, (old, now) -> now.getVersion() < old.getVersion() ? old : now);
         }

@@ -11,7 +11,6 @@ import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SampleOfTable;
-import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
@@ -95,13 +94,8 @@ final class CatalogChanges {
 
     /** The new generation keeps the old one's boundaries and servers, since it will probably be filled alike. */
     private long truncate(TableDescriptor old) {
-        TableDescriptor.Builder table =
-                old.toBuilder().setId(store.nextId()).clearShards().clearAbandonedTabletIds();
-        for (ShardDescriptor shard : old.getShardsList()) {
-            if (!shard.getBuilding()) {
-                table.addShards(shard.toBuilder().setId(store.nextId()));
-            }
-        }
+        TableDescriptor table = SampleBands.withNewShards(
+                old.toBuilder().setId(store.nextId()).clearAbandonedTabletIds().build(), store::nextId);
         TableTablets oldTablets = directory.table(old.getId()).orElseThrow();
         TableTablets tablets = directory.add(table.getId(), table.getName(), old.getId());
         for (TabletEntry oldTablet : oldTablets.tablets()) {
@@ -109,7 +103,7 @@ final class CatalogChanges {
             directory.addUnstarted(tablets, store.nextId(), oldTablets.rangeOf(tablet), tablet.getVotersList(), 1);
         }
         directory.retire(old.getId());
-        store.put(SampleBands.rebuilt(table.build(), store::nextId));
+        store.put(SampleBands.rebuilt(table, store::nextId));
         return table.getId();
     }
 

@@ -4,6 +4,8 @@ import com.google.protobuf.MessageLite;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.Skipped;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The replicated catalog, and the counter that all ids come from. */
 final class CatalogStore implements CatalogEditor {
@@ -18,7 +21,7 @@ final class CatalogStore implements CatalogEditor {
     private static final int MAX_CATALOG_BYTES = 8 << 20;
 
     private Catalog catalog =
-            new Catalog(CatalogState.newBuilder().setVersion(1).build());
+            new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
     private long nextId = 1;
 
     @Override
@@ -39,9 +42,19 @@ final class CatalogStore implements CatalogEditor {
     public void put(TableDescriptor table) {
         List<TableDescriptor> tables = new ArrayList<>(catalog.state().getTablesList());
         tables.removeIf(other -> other.getName().equals(table.getName()));
-        tables.add(table);
+        boolean needsOrdinal =
+                catalog.table(table.getId()).isEmpty() && catalog.state().getSkippedIdsCount() > 0;
+        tables.add(needsOrdinal ? table.toBuilder().setOrdinal(idsGivenOut()).build() : table);
         tables.sort(Comparator.comparing(TableDescriptor::getName));
         publish(catalog.state().toBuilder().clearTables().addAllTables(tables));
+    }
+
+    private long idsGivenOut() {
+        return nextId
+                - 1
+                - catalog.state().getSkippedIdsList().stream()
+                        .mapToLong(span -> span.getTo() - span.getFrom())
+                        .sum();
     }
 
     void remove(TableDescriptor table) {
@@ -50,7 +63,10 @@ final class CatalogStore implements CatalogEditor {
     }
 
     void setRoles(Collection<SqlRole> roles) {
-        publish(catalog.state().toBuilder().clearRoles().addAllRoles(roles));
+        CatalogState.Builder next = catalog.state().toBuilder().clearRoles().addAllRoles(roles);
+        if (!next.getRolesList().equals(catalog.state().getRolesList())) {
+            publish(next.setRolesVersion(catalog.version() + 1));
+        }
     }
 
     void requireRoomFor(MessageLite addition) {
@@ -61,7 +77,57 @@ final class CatalogStore implements CatalogEditor {
         }
     }
 
-    /** Moves the id counter and the version past any that a lost part of the log may have given out. */
+    /** Moves the id counter and the version past any that a forgotten history may have given out, and notes the gaps. */
+    void skipTo(long target) {
+        CatalogState.Builder next = catalog.state().toBuilder();
+        if (target > nextId) {
+            next.addSkippedIdsBuilder().setFrom(nextId).setTo(target);
+            nextId = target;
+        }
+        if (target > catalog.version() + 1) {
+            next.addSkippedVersionsBuilder().setFrom(catalog.version() + 1).setTo(target);
+        }
+        catalog = new Catalog(next.setVersion(Math.max(target, catalog.version() + 1))
+                .setNextId(nextId)
+                .build());
+    }
+
+    /** Takes a table off the kept ones. Its id is this history's from now on, so its data goes once it is dropped. */
+    void release(long tableId) {
+        edit(next -> {
+            next.clearKeptTables().clearSkippedIds();
+            catalog.state().getKeptTablesList().stream()
+                    .filter(kept -> kept.getTable().getId() != tableId)
+                    .forEach(next::addKeptTables);
+            for (Skipped span : catalog.state().getSkippedIdsList()) {
+                if (span.getFrom() <= tableId && tableId < span.getTo()) {
+                    next.addSkippedIds(span.toBuilder().setTo(tableId));
+                    next.addSkippedIds(span.toBuilder().setFrom(tableId + 1));
+                } else {
+                    next.addSkippedIds(span);
+                }
+            }
+        });
+    }
+
+    /** Adds a kept table, or replaces the one with its id. */
+    void keep(KeptTable table) {
+        edit(next -> {
+            next.clearKeptTables();
+            catalog.state().getKeptTablesList().stream()
+                    .filter(kept -> kept.getTable().getId() != table.getTable().getId())
+                    .forEach(next::addKeptTables);
+            next.addKeptTables(table);
+        });
+    }
+
+    void edit(Consumer<CatalogState.Builder> change) {
+        CatalogState.Builder next = catalog.state().toBuilder();
+        change.accept(next);
+        publish(next);
+    }
+
+    /** As forced controllers did in format 1. */
     void skip(long count) {
         nextId += count;
         catalog = new Catalog(catalog.state().toBuilder()
@@ -70,13 +136,18 @@ final class CatalogStore implements CatalogEditor {
     }
 
     void restore(CatalogState state, long restoredNextId) {
-        catalog = new Catalog(state);
+        // In format 1 the catalog does not say.
+        catalog = new Catalog(
+                state.getNextId() == 0
+                        ? state.toBuilder().setNextId(restoredNextId).build()
+                        : state);
         nextId = restoredNextId;
     }
 
     private void publish(CatalogState.Builder next) {
         if (!next.build().equals(catalog.state())) {
-            catalog = new Catalog(next.setVersion(catalog.version() + 1).build());
+            catalog = new Catalog(
+                    next.setVersion(catalog.version() + 1).setNextId(nextId).build());
         }
     }
 }

@@ -9,14 +9,13 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.PluginBytes;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
-import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,13 +28,15 @@ public final class ControlState {
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */
     private static final int REMEMBERED_REQUESTS = 4_096;
 
-    /** More ids, catalog versions and clock epochs than a survivor can have missed. */
+    /** More clock epochs than a forced controller can have missed. */
     private static final long LOST_HISTORY_MARGIN = 1_000_000;
 
     private final CatalogStore catalog = new CatalogStore();
     private final TabletDirectory directory = new TabletDirectory();
     private final NodeRegistry nodes = new NodeRegistry();
     private final CatalogChanges changes = new CatalogChanges(catalog, directory);
+    private final Forces forces = new Forces(catalog, directory);
+    private final ForgottenHistory forgotten = new ForgottenHistory(catalog, directory, forces);
     private final SequencedMap<Long, ControlResult> requests = new LinkedHashMap<>();
     private final Map<String, ControlPlugin> plugins = new LinkedHashMap<>();
     private ClockState clock = ClockState.getDefaultInstance();
@@ -81,9 +82,12 @@ public final class ControlState {
 
     public ControlResult apply(ControlCommand command) throws InvalidProtocolBufferException {
         requireKnownFormat(command.getFormatVersion());
-        long requestId = command.hasForceTablet()
-                ? command.getForceTablet().getRequestId()
-                : command.getChangeCatalog().getRequestId();
+        long requestId = switch (command.getCommandCase()) {
+            case FORCE_TABLET -> command.getForceTablet().getRequestId();
+            case RESTORE_TABLE -> command.getRestoreTable().getRequestId();
+            case DISCARD_TABLE -> command.getDiscardTable().getRequestId();
+            default -> command.getChangeCatalog().getRequestId();
+        };
         ControlResult earlier = requests.get(requestId);
         if (earlier != null) {
             return earlier;
@@ -115,17 +119,23 @@ public final class ControlState {
                         command.getSetDraining().getDraining());
             case FORGET_NODE_ID -> nodes.forget(command.getForgetNodeId());
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
-            case RECORD_TABLETS -> directory.record(command.getRecordTablets().getTabletsList());
+            case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList());
             case PLAN_SPLIT ->
                 result.setId(directory.planSplit(
                         command.getPlanSplit().getTabletId(),
                         command.getPlanSplit().getKey(),
                         catalog::nextId));
-            case FORCE_TABLET -> result.setId(force(command.getForceTablet()));
+            case FORCE_TABLET ->
+                result.setId(forces.apply(command.getForceTablet()))
+                        .setNotice(command.getForceTablet().getNotice());
             case PLUGIN ->
                 result.setPluginResult(
                         plugin(command.getPlugin()).apply(command.getPlugin().getBytes(), catalog));
             case SKIP_LOST_HISTORY -> skipLostHistory();
+            case FORCE_CONTROLLERS -> forceControllers(command.getForceControllers());
+            case RECALL -> forgotten.recall(new Catalog(command.getRecall()));
+            case RESTORE_TABLE -> result.setId(forgotten.restore(command.getRestoreTable()));
+            case DISCARD_TABLE -> forgotten.discard(command.getDiscardTable().getTableId());
             case COMMAND_NOT_SET -> throw new IllegalStateException("a command of a later version of Minitable");
         }
     }
@@ -138,6 +148,9 @@ public final class ControlState {
         clock = command.getClock();
         raiseCeiling(ceilingMicros);
         clusterId = clusterId == 0 ? command.getClusterId() : clusterId;
+        if (command.getSkipTo() != 0) {
+            catalog.skipTo(command.getSkipTo());
+        }
     }
 
     private void raiseCeiling(long ceilingMicros) {
@@ -148,32 +161,35 @@ public final class ControlState {
 
     private void skipLostHistory() {
         catalog.skip(LOST_HISTORY_MARGIN);
+        skipEpochs();
+    }
+
+    /** Names a new history of the controllers. Nobody has followed its epoch, so the clock has a break. */
+    private void forceControllers(long dateMicros) {
+        long name = Math.max(dateMicros, clock.getCeilingMicros());
+        catalog.skipTo(name);
+        catalog.edit(next -> next.setForcedAt(Math.max(name, next.getForcedAt() + 1)));
+        skipEpochs();
+    }
+
+    private void skipEpochs() {
         clock = clock.toBuilder()
                 .setEpoch(clock.getEpoch() + LOST_HISTORY_MARGIN)
                 .build();
     }
 
-    /** Returns the tablet that holds the range from now on. */
-    private long force(ControlCommand.ForceTablet command) {
-        TabletEntry entry = directory.requireTablet(command.getTabletId());
-        if (command.getOnlyIfUnstarted() && entry.getStarted()) {
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + command.getTabletId() + " has started");
+    /** Whether the report is of a tablet that a forgotten split made, and whose keys a force has given to another. */
+    public boolean isStray(TabletDescriptor reported) {
+        return catalog().isForgotten(reported.getTabletId()) && directory.isSuperseded(reported);
+    }
+
+    private void record(List<TabletDescriptor> reports) {
+        for (TabletDescriptor reported : reports) {
+            if (isStray(reported)) {
+                forces.abandon(reported.getTableId(), List.of(reported.getTabletId()));
+            }
         }
-        TabletDescriptor lost = entry.getTablet();
-        Optional<TableDescriptor> rebuilt = catalog()
-                .table(lost.getTableId())
-                .map(table -> SampleBands.rebuilt(table.descriptor(), catalog::nextId));
-        long holderId = command.hasSurvivor() ? lost.getTabletId() : catalog.nextId();
-        if (command.hasSurvivor()) {
-            directory.reclaim(command.getSurvivor());
-        } else {
-            directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
-        }
-        rebuilt.ifPresent(table -> catalog.put(table.toBuilder()
-                .clearAbandonedTabletIds()
-                .addAllAbandonedTabletIds(directory.table(table.getId()).orElseThrow().abandonedIds)
-                .build()));
-        return holderId;
+        directory.record(reports);
     }
 
     private void remember(long requestId, ControlResult result) {

@@ -5,6 +5,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.HashSpan;
+import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
 import java.util.List;
@@ -65,6 +66,17 @@ final class SampleBands {
             rebuilt = withRate(rebuilt, rate, ids);
         }
         return rebuilt;
+    }
+
+    /** Empty shards with new ids, and the same boundaries and servers. */
+    static TableDescriptor withNewShards(TableDescriptor old, LongSupplier ids) {
+        TableDescriptor.Builder table = old.toBuilder().clearShards();
+        for (ShardDescriptor shard : old.getShardsList()) {
+            if (!shard.getBuilding()) {
+                table.addShards(shard.toBuilder().setId(ids.getAsLong()));
+            }
+        }
+        return table.build();
     }
 
     private static BandDescriptor band(HashSpan hashes, LongSupplier ids) {

@@ -9,8 +9,9 @@ import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +23,9 @@ import java.util.TreeMap;
  */
 public final class TableTablets {
     final NavigableMap<Key, TabletEntry> byStart = new TreeMap<>();
-    final Set<Long> abandonedIds = new LinkedHashSet<>();
+    /** The abandoned tablets' ids, each with the time up to which its writes live on, or 0. */
+    final Map<Long, Long> abandoned = new LinkedHashMap<>();
+
     private final long id;
     private final String name;
     long predecessorId;
@@ -52,7 +55,21 @@ public final class TableTablets {
     }
 
     public boolean hasAbandoned(long tabletId) {
-        return abandonedIds.contains(tabletId);
+        return abandoned.containsKey(tabletId);
+    }
+
+    public Set<Long> abandonedIds() {
+        return Collections.unmodifiableSet(abandoned.keySet());
+    }
+
+    /** The time up to which an abandoned tablet's writes live on, or 0. */
+    public long inheritedUntil(long tabletId) {
+        return abandoned.getOrDefault(tabletId, 0L);
+    }
+
+    /** Whether a tablet has yet to be made from a replica of this abandoned one. */
+    public boolean awaitsSuccessorOf(long tabletId) {
+        return byStart.values().stream().anyMatch(entry -> !entry.getStarted() && entry.getPredecessorId() == tabletId);
     }
 
     public Collection<TabletEntry> tablets() {
@@ -84,10 +101,10 @@ public final class TableTablets {
         return tablet.getKeys().toBuilder().setEnd(next.toByteString()).build();
     }
 
-    /** Whether no key can be written any more. A tablet that never started was never given to a client. */
+    /** Whether no key can be written any more. A new tablet that never started was never given to a client. */
     boolean isSealed() {
         return byStart.values().stream()
-                .allMatch(entry -> !entry.getStarted()
+                .allMatch(entry -> (!entry.getStarted() && entry.getPredecessorId() == 0)
                         || (entry.getTablet().getSealed()
                                 && entry.getTablet().getKeys().equals(rangeOf(entry.getTablet()))));
     }
@@ -103,7 +120,8 @@ public final class TableTablets {
                 .setRetired(retired)
                 .setPredecessorId(predecessorId)
                 .addAllTablets(byStart.values())
-                .addAllAbandonedTabletIds(abandonedIds)
+                .addAllAbandonedTabletIds(abandoned.keySet())
+                .addAllInheritedUntil(abandoned.values())
                 .build();
     }
 }

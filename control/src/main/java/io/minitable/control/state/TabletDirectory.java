@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TablePlacement;
@@ -17,13 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Where the tablets are, as their leaders last reported. It outlives the controllers' leader, so that tablets without a
  * leader of their own can still be located, listed and forced.
  */
 public final class TabletDirectory {
-    /** A forced tablet's version jumps by this, to outrank whatever its lost replicas may still report. */
+    /** The version of a forced tablet's successor is this much higher, to outrank the records that it replaces. */
     public static final long FORCED_VERSION_STEP = 1_000;
 
     private static final int MAX_PLANNED_SPLITS = 64;
@@ -77,19 +79,42 @@ public final class TabletDirectory {
     private static boolean isChildOfLostHistory(TabletDescriptor child, TableTablets table) {
         Key start = TableTablets.startOf(child);
         TabletDescriptor owner = table.tabletAt(start).getTablet();
-        return TableTablets.startOf(owner).equals(start)
-                || (Messages.range(owner.getKeys()).contains(start) && owner.getVersion() > child.getVersion());
+        return !table.hasAbandoned(owner.getTabletId())
+                && (TableTablets.startOf(owner).equals(start)
+                        || (Messages.range(owner.getKeys()).contains(start)
+                                && owner.getVersion() > child.getVersion()));
+    }
+
+    /** Whether the directory does not know the tablet, and has given its first key to one that was made later. */
+    public boolean isSuperseded(TabletDescriptor reported) {
+        TableTablets table = tables.get(reported.getTableId());
+        return table != null
+                && !byId.containsKey(reported.getTabletId())
+                && !table.hasAbandoned(reported.getTabletId())
+                && isChildOfLostHistory(reported, table)
+                && table.tabletAt(TableTablets.startOf(reported)).getTablet().getTabletId() > reported.getTabletId();
     }
 
     void record(List<TabletDescriptor> reports) {
         for (TabletDescriptor reported : reports) {
             if (isNews(reported)) {
                 TabletEntry before = byId.getOrDefault(reported.getTabletId(), TabletEntry.getDefaultInstance());
-                put(before.toBuilder().setTablet(reported).setStarted(true));
+                dropAbandonedWithin(reported);
+                put(before.toBuilder().setTablet(reported).setStarted(true).clearPredecessorId());
                 recordChild(before, reported);
             }
         }
         forgetSealedTables();
+    }
+
+    /** Controllers that forgot a force still list the tablets that it gave up, until the successor reports. */
+    private void dropAbandonedWithin(TabletDescriptor reported) {
+        TableTablets table = table(reported.getTableId()).orElseThrow();
+        TabletDescriptor owner = table.tabletAt(TableTablets.startOf(reported)).getTablet();
+        Stream.concat(Stream.of(owner), table.coveredBy(reported).stream())
+                .filter(old -> table.hasAbandoned(old.getTabletId()))
+                .filter(old -> Messages.range(reported.getKeys()).contains(TableTablets.startOf(old)))
+                .forEach(old -> remove(table, old));
     }
 
     /** Closes the gap that a split leaves until the child has a leader to report it, which may be never. */
@@ -155,10 +180,44 @@ public final class TabletDirectory {
         forgetSealedTables();
     }
 
-    /** Prepares for a survivor that is about to be forced: it takes back any children that it never heard of. */
+    /** Forgets a table, whose tablets go on running. */
+    void forget(long tableId) {
+        table(tableId)
+                .orElseThrow()
+                .tablets()
+                .forEach(entry -> byId.remove(entry.getTablet().getTabletId()));
+        tables.remove(tableId);
+    }
+
+    /** Gives the keys that a survivor holds to the tablet that it is to become, with any children that it never heard of. */
+    void succeed(TabletEntry lost, ControlCommand.Survivor survivor, long newId) {
+        TableTablets table = table(lost.getTablet().getTableId()).orElseThrow();
+        TabletDescriptor held = survivor.getTablet();
+        // It may be ahead of the directory, by a split.
+        recordChild(lost, held);
+        long version = Math.max(held.getVersion(), lost.getTablet().getVersion());
+        for (TabletDescriptor child : table.coveredBy(held)) {
+            version = Math.max(version, child.getVersion());
+            abandon(table, child, child.getKeys(), survivor.getLastTimestamp());
+        }
+        abandon(table, lost.getTablet(), held.getKeys(), survivor.getLastTimestamp());
+        put(TabletEntry.newBuilder()
+                .setPredecessorId(held.getTabletId())
+                .setTablet(TabletDescriptor.newBuilder()
+                        .setTabletId(newId)
+                        .setTableId(table.id())
+                        .setKeys(held.getKeys())
+                        .addVoters(survivor.getNode())
+                        .setVersion(version + FORCED_VERSION_STEP)));
+    }
+
+    /** As a force did in format 1, where the survivor kept its id. */
     void reclaim(TabletDescriptor survivor) {
         TableTablets table = table(survivor.getTableId()).orElseThrow();
-        table.coveredBy(survivor).forEach(child -> abandon(table, child));
+        for (TabletDescriptor child : table.coveredBy(survivor)) {
+            table.abandoned.put(child.getTabletId(), 0L);
+            remove(table, child);
+        }
         put(requireTablet(survivor.getTabletId()).toBuilder().clearPlannedSplits());
     }
 
@@ -166,23 +225,28 @@ public final class TabletDirectory {
     void replaceWithEmpty(TabletDescriptor lost, long newId, List<NodeRef> voters) {
         TableTablets table = table(lost.getTableId()).orElseThrow();
         KeySpan keys = table.rangeOf(lost);
-        // It may have split without our hearing of it.
-        requireTablet(lost.getTabletId()).getPlannedSplitsList().stream()
-                .map(TabletEntry.PlannedSplit::getChildId)
-                .filter(childId -> !byId.containsKey(childId))
-                .forEach(table.abandonedIds::add);
-        abandon(table, lost);
+        abandon(table, lost, KeySpan.getDefaultInstance(), 0);
         addUnstarted(table, newId, keys, voters, lost.getVersion() + FORCED_VERSION_STEP);
         forgetSealedTables();
     }
 
-    private void abandon(TableTablets table, TabletDescriptor tablet) {
+    /** It may have split without our hearing of it, so the children that were planned among these keys go with it. */
+    private void abandon(TableTablets table, TabletDescriptor tablet, KeySpan keys, long inheritedUntil) {
+        requireTablet(tablet.getTabletId()).getPlannedSplitsList().stream()
+                .filter(split -> Messages.range(keys).contains(Key.from(split.getKey())))
+                .map(TabletEntry.PlannedSplit::getChildId)
+                .filter(childId -> !byId.containsKey(childId))
+                .forEach(childId -> table.abandoned.put(childId, inheritedUntil));
+        table.abandoned.put(tablet.getTabletId(), inheritedUntil);
+        remove(table, tablet);
+    }
+
+    private void remove(TableTablets table, TabletDescriptor tablet) {
         table.byStart.remove(TableTablets.startOf(tablet));
-        table.abandonedIds.add(tablet.getTabletId());
         byId.remove(tablet.getTabletId());
     }
 
-    private void put(TabletEntry.Builder changed) {
+    void put(TabletEntry.Builder changed) {
         TabletEntry entry = changed.build();
         TabletDescriptor tablet = entry.getTablet();
         table(tablet.getTableId()).orElseThrow().byStart.put(TableTablets.startOf(tablet), entry);
@@ -192,8 +256,7 @@ public final class TabletDirectory {
     private void forgetSealedTables() {
         for (TableTablets table : List.copyOf(tables.values())) {
             if (table.retired && table.isSealed()) {
-                tables.remove(table.id());
-                table.tablets().forEach(entry -> byId.remove(entry.getTablet().getTabletId()));
+                forget(table.id());
                 // It may have been waiting for a predecessor itself, and its successor has to go on waiting.
                 tables.values().stream()
                         .filter(successor -> successor.predecessorId == table.id())
@@ -212,7 +275,11 @@ public final class TabletDirectory {
         for (TablePlacement placement : saved) {
             TableTablets table = add(placement.getTableId(), placement.getName(), placement.getPredecessorId());
             table.retired = placement.getRetired();
-            table.abandonedIds.addAll(placement.getAbandonedTabletIdsList());
+            for (int i = 0; i < placement.getAbandonedTabletIdsCount(); i++) {
+                table.abandoned.put(
+                        placement.getAbandonedTabletIds(i),
+                        i < placement.getInheritedUntilCount() ? placement.getInheritedUntil(i) : 0);
+            }
             placement.getTabletsList().forEach(entry -> put(entry.toBuilder()));
         }
     }

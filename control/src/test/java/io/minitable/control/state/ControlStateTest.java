@@ -102,13 +102,36 @@ class ControlStateTest {
     void aForcedSurvivorThatMissedASplitTakesTheChildsKeysBackForGood() throws Exception {
         long childId = planSplit();
         report(left(), right(childId));
+
+        long successorId = apply(ControlCommand.newBuilder()
+                        .setForceTablet(ControlCommand.ForceTablet.newBuilder()
+                                .setRequestId(2)
+                                .setTabletId(whole.getTabletId())
+                                .setSurvivor(ControlCommand.Survivor.newBuilder()
+                                        .setNode(NODE)
+                                        .setTablet(whole))))
+                .getId();
+        TabletDescriptor forced =
+                whole.toBuilder().setTabletId(successorId).setVersion(1_003).build();
+        report(forced);
+        report(left().toBuilder().setVersion(1_000_000).build(), right(childId), right(childId + 100));
+
+        assertThat(tablets()).containsExactly(forced);
+        assertThat(state.catalog().table(tableId).orElseThrow().descriptor().getAbandonedTabletIdsList())
+                .containsExactlyInAnyOrder(whole.getTabletId(), childId);
+    }
+
+    @Test
+    void aForceInALogOfFormat1KeepsTheTabletsId() throws Exception {
+        long childId = planSplit();
+        report(left(), right(childId));
         TabletDescriptor forced = whole.toBuilder().setVersion(1_003).build();
 
         apply(ControlCommand.newBuilder()
                 .setForceTablet(ControlCommand.ForceTablet.newBuilder()
                         .setRequestId(2)
                         .setTabletId(whole.getTabletId())
-                        .setSurvivor(whole)));
+                        .setReclaimed(whole)));
         report(forced);
         report(left(), right(childId), right(childId + 100));
 

@@ -14,6 +14,7 @@ import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.PgType;
@@ -40,6 +41,9 @@ public final class Procedures {
     private static final Argument WAIT = new Argument("wait", PgType.BOOL);
     private static final Argument ACCEPT_LOSS = new Argument("accept_data_loss", PgType.BOOL);
 
+    private static final Argument ACCEPT_EMPTY = new Argument("accept_empty", PgType.BOOL);
+    private static final Argument TABLE_ID = new Argument("table_id", PgType.INT8);
+
     private static final Map<String, Procedure> PROCEDURES = new TreeMap<>(Map.of(
             "create_sample",
             new Procedure(List.of(TABLE, RATE, WAIT), Procedures::createSample),
@@ -56,24 +60,34 @@ public final class Procedures {
             "move_tablet",
             new Procedure(
                     List.of(TABLET, FROM_NODE, TO_NODE),
-                    call -> call.controllers.moveTablet(call.tablet(), call.text(1), call.text(2))),
+                    call -> call.controllers.moveTablet(call.id(), call.text(1), call.text(2))),
             "drain_node",
             new Procedure(List.of(NODE), call -> call.controllers.drainNode(call.text(0))),
             "undrain_node",
             new Procedure(List.of(NODE), call -> call.controllers.undrainNode(call.text(0))),
             "force_tablet",
-            new Procedure(List.of(TABLET, ACCEPT_LOSS), Procedures::forceTablet)));
+            new Procedure(List.of(TABLET, ACCEPT_LOSS, ACCEPT_EMPTY), Procedures::forceTablet),
+            "recover_table",
+            new Procedure(
+                    List.of(TABLE_ID, TABLE),
+                    call -> call.controllers.recoverTable(
+                            call.id(), StatementContext.userTable(Parser.parseName(call.text(1))))),
+            "discard_table",
+            new Procedure(List.of(TABLE_ID, ACCEPT_LOSS), Procedures::discardTable)));
 
     private record Argument(String name, PgType type) {}
 
     private record Procedure(List<Argument> arguments, Function<Procedures, CompletableFuture<String>> body) {
-        /** The last argument is repeated for the further columns of a key, and a flag may be left out. */
+        /** The last argument is repeated for the further columns of a key, and flags may be left out. */
         List<Argument> argumentsFor(int count) {
             List<Argument> all = new ArrayList<>(arguments);
             while (all.size() < count && all.getLast().equals(KEY)) {
                 all.add(KEY);
             }
-            return count < all.size() && all.getLast().type() == PgType.BOOL ? all.subList(0, all.size() - 1) : all;
+            while (count < all.size() && all.getLast().type() == PgType.BOOL) {
+                all.removeLast();
+            }
+            return all;
         }
     }
 
@@ -131,7 +145,7 @@ public final class Procedures {
         Catalog.Table table = table();
         Rate rate = Rate.parse(text(1));
         CompletableFuture<String> created = controllers.createSample(table.name(), rate);
-        if (!values.contains(true)) {
+        if (!flag(2)) {
             return created;
         }
         context.awaitChange(created);
@@ -144,19 +158,32 @@ public final class Procedures {
     }
 
     private CompletableFuture<String> forceTablet() {
-        if (!values.contains(true)) {
+        if (!flag(1)) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "forcing a tablet may lose acknowledged writes, and rebuilds the table's samples",
                     "If its other replicas are gone for good, pass accept_data_loss => true.");
         }
-        return controllers.forceTablet(tablet());
+        return controllers.forceTablet(id(), flag(2));
+    }
+
+    private CompletableFuture<String> discardTable() {
+        if (!flag(1)) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "discarding a forgotten table deletes its rows",
+                    "If nobody needs them, pass accept_data_loss => true.");
+        }
+        return controllers.discardTable(id());
     }
 
     private String text(int index) {
         return (String) requireNonNull(values.get(index));
     }
 
-    private long tablet() {
+    private boolean flag(int index) {
+        return index < values.size() && (Boolean) requireNonNull(values.get(index));
+    }
+
+    private long id() {
         return (Long) requireNonNull(values.getFirst());
     }
 

@@ -63,6 +63,17 @@ final class ClusterTables {
                                     .getLossesList(),
                             ClusterTables::loss)),
             table(
+                    "kept_data",
+                    "kind text, name text, table_id int8, nodes _text, detail text",
+                    view -> Rows.map(
+                            view.await(view.services().controllers().commands().listKeptData()),
+                            kept -> row(
+                                    kept.getKind(),
+                                    kept.getName(),
+                                    kept.getTableId() == 0 ? null : kept.getTableId(),
+                                    kept.getNodesList(),
+                                    kept.getDetail()))),
+            table(
                     "users",
                     "name text, kind text, has_password bool",
                     view -> Rows.map(

@@ -66,6 +66,7 @@ record Listed(long oid, Schema schema, String name, List<Attribute> attributes, 
     }
 
     private static Listed of(Catalog.Table table) {
+        long ordinal = table.descriptor().getOrdinal();
         List<Attribute> attributes = new ArrayList<>();
         for (Column column : table.schema().columns()) {
             attributes.add(new Attribute(
@@ -77,7 +78,7 @@ record Listed(long oid, Schema schema, String name, List<Attribute> attributes, 
                     defaultSql(column)));
         }
         return new Listed(
-                FIRST_USER_OID + OIDS_PER_TABLE * table.id(),
+                FIRST_USER_OID + OIDS_PER_TABLE * (ordinal == 0 ? table.id() : ordinal),
                 Schema.PUBLIC,
                 table.name(),
                 attributes,

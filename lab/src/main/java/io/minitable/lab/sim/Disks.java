@@ -1,21 +1,34 @@
 package io.minitable.lab.sim;
 
+import com.google.protobuf.ByteString;
+import io.minitable.control.agent.NodeMemory;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.sample.memory.MemoryShardStorage;
 import io.minitable.tablet.storage.MemoryStore;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** All that a node has on disk. Each role uses its part. */
-public record Disks(AtomicLong clusterId, MemoryDisk log, MemoryStore rows, MemoryShardStorage samples) {
+public record Disks(
+        NodeMemory.OnHeap memory,
+        MemoryDisk log,
+        MemoryStore rows,
+        MemoryShardStorage samples,
+        Map<String, ByteString> aside) {
     static Disks empty() {
-        return new Disks(new AtomicLong(), new MemoryDisk(), new MemoryStore(), new MemoryShardStorage());
+        return new Disks(
+                new NodeMemory.OnHeap(),
+                new MemoryDisk(),
+                new MemoryStore(),
+                new MemoryShardStorage(),
+                new TreeMap<>());
     }
 
     /** What would be left if the power failed now. This object goes on unchanged. */
     Disks afterPowerLoss(RandomGenerator random) {
         MemoryDisk logLeft = log.copy();
         logLeft.crash(random);
-        return new Disks(new AtomicLong(clusterId.get()), logLeft, rows.afterCrash(), samples.copy());
+        return new Disks(memory.copy(), logLeft, rows.afterCrash(), samples.copy(), new TreeMap<>(aside));
     }
 }

@@ -3,7 +3,6 @@ package io.minitable.lab.sim;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.search.Search;
 import io.minitable.control.ControllerRole;
-import io.minitable.control.agent.ClusterIdStore;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
@@ -12,6 +11,7 @@ import io.minitable.rpc.Role;
 import io.minitable.sample.replica.SampleServer;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.tablet.TabletRole;
+import io.minitable.tablet.replica.AsideFolder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,14 +41,14 @@ public final class SimulatedNode {
     }
 
     private static Life boot(NodeRole role, VirtualProcess process, Disks disks) {
-        NodeAgent agent = NodeAgent.start(
-                process, SimulatedCluster.CONTROLLERS, List.of(role), ClusterIdStore.inMemory(disks.clusterId()));
+        NodeAgent agent = NodeAgent.start(process, SimulatedCluster.CONTROLLERS, List.of(role), disks.memory());
         return new Life(
                 process,
                 agent,
                 switch (role) {
                     case CONTROLLER -> ControllerRole.start(process, agent, disks.log());
-                    case TABLET -> TabletRole.start(process, agent, disks.log(), disks.rows());
+                    case TABLET ->
+                        TabletRole.start(process, agent, disks.log(), disks.rows(), AsideFolder.in(disks.aside()));
                     case SAMPLE -> SampleServer.start(process, agent, disks.samples());
                     default -> agent;
                 });

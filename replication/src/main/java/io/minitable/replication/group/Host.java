@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -210,6 +211,24 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+    public void withdraw(long groupId, Supplier<CompletableFuture<Void>> salvage) {
+        Replica<R> replica = replicas.get(groupId);
+        if (replica != null) {
+            StateMachine<R> machine =
+                    replica.applier().hasState() ? replica.applier().machine() : null;
+            LogRemainder<R> remainder = new LogRemainder<>(
+                    surroundings.environment(),
+                    replica.log(),
+                    machine,
+                    replica.applier().appliedIndex());
+            remove(
+                    replica,
+                    replica.log().committedMembers(),
+                    () -> remainder.apply().thenCompose(_ -> salvage.get()));
+        }
+    }
+
+    @Override
     public boolean isDiskFull() {
         return surroundings.sharedLog().isDiskFull();
     }
@@ -284,8 +303,12 @@ public final class Host<R> implements ReplicationHost<R> {
         return logs.computeIfAbsent(groupId, _ -> new GroupLog(surroundings.sharedLog(), groupId));
     }
 
-    /** The log goes last: until the store is flushed, a crash may need it to apply a split again. */
     private void remove(Replica<R> replica, GroupMembers members) {
+        remove(replica, members, Futures::done);
+    }
+
+    /** The log goes last: until the store is flushed, a crash may need it to apply a split again. */
+    private void remove(Replica<R> replica, GroupMembers members, Supplier<CompletableFuture<Void>> salvage) {
         long groupId = replica.id();
         LOGGER.info("removing the replica of group {}", groupId);
         count(Event.REMOVED);
@@ -294,6 +317,7 @@ public final class Host<R> implements ReplicationHost<R> {
         replica.stop();
         haltOnFailure(
                 replica.transferEnded()
+                        .thenCompose(_ -> salvage.get())
                         .thenCompose(_ -> {
                             store.destroy(groupId);
                             return flusher.flush();

@@ -4,6 +4,8 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.Skipped;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
 import java.util.Collection;
@@ -74,5 +76,45 @@ public final class Catalog {
     public Table requireTable(String name) {
         return table(name)
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("relation \"" + name + "\" does not exist"));
+    }
+
+    /** Whether the version is this one, an earlier one of the same history, or a forgotten one that has been recalled. */
+    public boolean accountsFor(long version) {
+        return (version <= version() && !isAmong(version, state.getSkippedVersionsList()))
+                || state.getRecalledVersionsList().contains(version);
+    }
+
+    /** Whether the id of a table or a shard is of this history. Any other is newer, or one that it has forgotten. */
+    public boolean gaveOut(long id) {
+        return id < state.getNextId() && !isForgotten(id);
+    }
+
+    /** Whether the id can only have been given out by a history that the controllers have forgotten. */
+    public boolean isForgotten(long id) {
+        return isAmong(id, state.getSkippedIdsList());
+    }
+
+    public Optional<KeptTable> keptTable(long id) {
+        return state.getKeptTablesList().stream()
+                .filter(kept -> kept.getTable().getId() == id)
+                .findAny();
+    }
+
+    public KeptTable requireKeptTable(long id) {
+        return keptTable(id)
+                .orElseThrow(() -> SqlState.UNDEFINED_OBJECT.error(
+                        "no forgotten table with the id " + id + " is known", "minitable.kept_data lists them."));
+    }
+
+    /** Whether the files of a shard have to be kept, because nobody can say that they were meant to go. */
+    public boolean keepsShard(long id) {
+        return isForgotten(id)
+                || state.getKeptTablesList().stream()
+                        .flatMap(kept -> kept.getTable().getShardsList().stream())
+                        .anyMatch(shard -> shard.getId() == id);
+    }
+
+    private static boolean isAmong(long number, List<Skipped> skipped) {
+        return skipped.stream().anyMatch(span -> span.getFrom() <= number && number < span.getTo());
     }
 }

@@ -1,8 +1,10 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
+import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.ListTabletsResponse;
 import io.minitable.protocol.OperationRequest;
@@ -23,6 +25,13 @@ public final class ControlMethods {
             Method.bulk("control.list_tablets", Empty.parser(), ListTabletsResponse.parser());
     public static final Method<Empty, ListNodesResponse> LIST_NODES =
             Method.bulk("control.list_nodes", Empty.parser(), ListNodesResponse.parser());
+
+    public static final Method<Empty, ListKeptDataResponse> LIST_KEPT_DATA =
+            Method.bulk("control.list_kept_data", Empty.parser(), ListKeptDataResponse.parser());
+
+    /** Tells the leader of a catalog that it has forgotten. */
+    public static final Method<CatalogState, Empty> REMIND =
+            Method.bulk("control.remind", CatalogState.parser(), Empty.parser());
 
     private ControlMethods() {}
 }

@@ -1,8 +1,8 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
-import io.minitable.protocol.ForceTabletRequest;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.SealTabletRequest;
@@ -33,8 +33,8 @@ public final class TabletAdminMethods {
             Method.live("tablet_admin.delete_replica", DeleteReplicaRequest.parser(), TabletAdminResponse.parser());
     public static final Method<InspectReplicaRequest, InspectReplicaResponse> INSPECT =
             Method.live("tablet_admin.inspect", InspectReplicaRequest.parser(), InspectReplicaResponse.parser());
-    public static final Method<ForceTabletRequest, TabletAdminResponse> FORCE =
-            Method.live("tablet_admin.force", ForceTabletRequest.parser(), TabletAdminResponse.parser());
+    public static final Method<AbandonReplicaRequest, TabletAdminResponse> ABANDON =
+            Method.live("tablet_admin.abandon", AbandonReplicaRequest.parser(), TabletAdminResponse.parser());
     public static final Method<TabletServerReport, TabletServerReportResponse> REPORT =
             Method.live("tablet_admin.report", TabletServerReport.parser(), TabletServerReportResponse.parser());
 

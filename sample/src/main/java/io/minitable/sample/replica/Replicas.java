@@ -1,6 +1,7 @@
 package io.minitable.sample.replica;
 
 import io.minitable.protocol.ShardDescriptor;
+import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
@@ -11,8 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,7 @@ final class Replicas {
     private final HistoryCheck check;
     private final SortedMap<Long, ShardReplica> replicas = new TreeMap<>();
     private final Map<Long, Long> leftAtNanos = new HashMap<>();
+    private final Set<Long> keptIds = new HashSet<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable Catalog catalog;
     private boolean stopped;
@@ -106,6 +110,9 @@ final class Replicas {
             Assignment assignment = wanted.get(replica.shardId());
             if (assignment != null || !lingers(replica, catalog)) {
                 leftAtNanos.remove(replica.shardId());
+                if (assignment == null && catalog.keepsShard(replica.shardId()) && keptIds.add(replica.shardId())) {
+                    replica.condemn(Defect.LOST_HISTORY);
+                }
                 replica.assign(assignment);
             }
         }

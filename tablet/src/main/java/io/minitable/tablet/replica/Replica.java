@@ -46,6 +46,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private final PinSteps pinSteps;
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
     private boolean retired;
+    private boolean withdrawn;
 
     Replica(
             Replicas replicas,
@@ -89,7 +90,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** Whether its group has started, and its state is still its own and sound. */
     public boolean isServing() {
-        return group != null && !retired && !keeper.store().isCorrupt();
+        return group != null && !retired && !withdrawn && !keeper.store().isCorrupt();
     }
 
     public boolean isSealed() {
@@ -98,6 +99,12 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     void retire() {
         retired = true;
+        proposer.drain();
+    }
+
+    /** Ends its service for good. It keeps its rows and its range, and still applies the writes that it is given. */
+    void withdraw() {
+        withdrawn = true;
         proposer.drain();
     }
 
@@ -147,7 +154,12 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     @Override
     public List<WriteResult> apply(long index, ByteString entry) {
-        TabletCommand command = Formats.parse(TabletCommand.parser(), entry);
+        if (withdrawn && retired) {
+            return List.of();
+        }
+        TabletCommand logged = Formats.parse(TabletCommand.parser(), entry);
+        // The controllers have disposed of the range as it was, and have given up any child.
+        TabletCommand command = withdrawn ? logged.toBuilder().clearSplit().build() : logged;
         Tablet.Applied applied;
         try {
             applied = tablet.apply(index, command, () -> group().membersAt(index));
@@ -193,7 +205,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     @Override
     public boolean isBacklogged() {
-        return retired || !keeper.canWrite();
+        return retired ? !withdrawn : !keeper.canWrite();
     }
 
     @Override
@@ -224,7 +236,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     @Override
     public boolean leading() {
-        return isServing() && group().isLeader();
+        return isServing() && group().isLeader() && !replicas.isFenced(id());
     }
 
     @Override

@@ -29,6 +29,7 @@ import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final TreeMap<Long, Replica> byId = new TreeMap<>();
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
     private final TreeMap<Long, IncomingSnapshot> incoming = new TreeMap<>();
+    private final Set<Long> fencedIds = new HashSet<>();
     private Runnable changeListener = () -> {};
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
@@ -93,6 +95,19 @@ public final class Replicas implements StateStore<List<WriteResult>> {
             pins.dropAll();
         }
         return pins.view(pin);
+    }
+
+    /** Keeps a tablet that a force has given up from leading here. */
+    void fence(long tabletId) {
+        fencedIds.add(tabletId);
+    }
+
+    boolean isFenced(long tabletId) {
+        return !fencedIds.isEmpty() && fencedIds.contains(tabletId);
+    }
+
+    List<Replica> all() {
+        return List.copyOf(byId.values());
     }
 
     /** In order of id. */
@@ -135,8 +150,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         if (!keeper.canWrite()) {
             throw SqlState.OVERLOADED.error("the store takes no writes just now");
         }
-        return add(StoredTablets.create(
-                store, descriptor.getTabletId(), descriptor.getTableId(), keys, descriptor.getVotersList()));
+        return add(StoredTablets.create(store, descriptor));
+    }
+
+    /** Makes a new tablet of a withdrawn replica's rows. */
+    Replica succeed(Replica survivor, TabletDescriptor successor) {
+        retire(survivor);
+        return add(StoredTablets.succeed(store, survivor.tablet(), successor));
     }
 
     Replica add(Tablet tablet) {

@@ -2,10 +2,10 @@ package io.minitable.tablet.server;
 
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.Empty;
-import io.minitable.protocol.ForceTabletRequest;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
@@ -18,31 +18,35 @@ import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TransferLeaderRequest;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
-import io.minitable.rpc.Backoff;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.tablet.replica.Abandonments;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries out the controllers' commands. Each may come twice, or late. */
 public final class AdminService {
-    private static final Duration ELECTION_TIME = Duration.ofSeconds(2);
 
     private final Environment environment;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
     private final WarmUp warmUp;
+    private final Abandonments abandonments;
 
     public AdminService(
-            Environment environment, Replicas replicas, ReplicationHost<List<WriteResult>> host, WarmUp warmUp) {
+            Environment environment,
+            Replicas replicas,
+            ReplicationHost<List<WriteResult>> host,
+            WarmUp warmUp,
+            Abandonments abandonments) {
+        this.abandonments = abandonments;
         this.environment = environment;
         this.replicas = replicas;
         this.host = host;
@@ -58,7 +62,7 @@ public final class AdminService {
         rpc.serve(TabletAdminMethods.SEAL, this::seal);
         rpc.serve(TabletAdminMethods.DELETE_REPLICA, this::deleteReplica);
         rpc.serve(TabletAdminMethods.INSPECT, this::inspect);
-        rpc.serve(TabletAdminMethods.FORCE, this::force);
+        rpc.serve(TabletAdminMethods.ABANDON, this::abandon);
     }
 
     private CompletableFuture<TabletAdminResponse> create(CreateTabletRequest request) {
@@ -148,32 +152,9 @@ public final class AdminService {
         return CompletableFuture.completedFuture(response.build());
     }
 
-    private CompletableFuture<TabletAdminResponse> force(ForceTabletRequest request) {
-        Replica survivor = replicas.serving(request.getTabletId());
-        if (survivor == null) {
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("this node has no data of tablet " + request.getTabletId());
-        }
-        TabletDescriptor known = survivor.descriptor();
-        boolean alone = known.getVotersList().stream()
-                .allMatch(voter -> voter.getId() == environment.self().getId());
-        if (known.getMembersIndex() > request.getMembersIndex() && !alone) {
-            return answer(survivor.id(), Futures.done());
-        }
-        TabletCommand.Builder newHistory = TabletCommand.newBuilder()
-                .setNewHistory(TabletCommand.NewHistory.newBuilder()
-                        .setId(environment.random().nextLong())
-                        .setAboveEpoch(request.getMinVersion()));
-        return survivor.group()
-                .force()
-                .thenCompose(_ -> onceLeading(survivor, newHistory, new Backoff(environment.loop(), ELECTION_TIME)));
-    }
-
-    private CompletableFuture<TabletAdminResponse> onceLeading(
-            Replica replica, TabletCommand.Builder command, Backoff backoff) {
-        CompletableFuture<Void> paused = new CompletableFuture<>();
-        return !replica.leading() && backoff.retry(() -> Futures.complete(paused))
-                ? paused.thenCompose(_ -> onceLeading(replica, command, backoff))
-                : command(replica, command);
+    private CompletableFuture<TabletAdminResponse> abandon(AbandonReplicaRequest request) {
+        abandonments.begin(request);
+        return answer(request.getTabletId(), Futures.done());
     }
 
     private Replica leader(long tabletId) {

@@ -1,6 +1,5 @@
 package io.minitable.tablet.server;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -88,7 +87,7 @@ public final class ReadService {
                     throw SqlState.LIMIT_EXCEEDED.error(
                             "the rows take more than " + MAX_GET_BYTES + " bytes", "Ask for fewer keys at once.");
                 }
-                response.addRows(message(row));
+                response.addRows(row.toMessage());
             }
         }
         return response.build();
@@ -116,7 +115,7 @@ public final class ReadService {
                 if (page.getRowsCount() == maxRows || bytes >= PAGE_BYTES) {
                     return page.setResumeKey(row.key().toByteString()).build();
                 }
-                page.addRows(message(row));
+                page.addRows(row.toMessage());
                 bytes += size(row);
             }
         }
@@ -181,13 +180,5 @@ public final class ReadService {
 
     private static long size(StoredRow row) {
         return row.key().bytes().length + row.value().length + 2L * Long.BYTES;
-    }
-
-    private static io.minitable.protocol.StoredRow message(StoredRow row) {
-        return io.minitable.protocol.StoredRow.newBuilder()
-                .setKey(row.key().toByteString())
-                .setValue(UnsafeByteOperations.unsafeWrap(row.value()))
-                .setCommitTimestamp(row.commitTimestamp())
-                .build();
     }
 }

@@ -10,7 +10,8 @@ final class StateKeys {
     private static final byte PROGRESS = 1;
     private static final byte CLIENT = 2;
     private static final byte UNFINISHED = 3;
-    private static final byte END = 4;
+    private static final byte ABANDONMENT = 4;
+    private static final byte END = 5;
 
     static final Span ALL = new Span(Space.STATE, new byte[0], key(-1L, END));
 
@@ -38,6 +39,10 @@ final class StateKeys {
 
     static Span clients(long tabletId) {
         return new Span(Space.STATE, key(tabletId, CLIENT), key(tabletId, UNFINISHED));
+    }
+
+    static byte[] abandonment(long tabletId) {
+        return key(tabletId, ABANDONMENT);
     }
 
     static Span everything(long tabletId) {

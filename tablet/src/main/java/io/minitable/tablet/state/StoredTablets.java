@@ -1,9 +1,9 @@
 package io.minitable.tablet.state;
 
 import io.minitable.core.HashBand;
-import io.minitable.core.KeyRange;
+import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.GroupMembers;
-import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.rpc.Messages;
@@ -14,21 +14,69 @@ import io.minitable.tablet.storage.StoreCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Makes, finds and erases whole tablets in a store. */
 public final class StoredTablets {
     private StoredTablets() {}
 
-    /** Stores an empty tablet. */
-    public static Tablet create(Store store, long tabletId, long tableId, KeyRange keys, List<NodeRef> founders) {
-        TabletRecord record = TabletRecord.newBuilder()
-                .setFormatVersion(Formats.VERSION)
-                .setTabletId(tabletId)
-                .setTableId(tableId)
-                .setKeys(Messages.of(keys))
-                .setFounders(GroupMembers.newBuilder().addAllVoters(founders))
+    /** Stores an empty tablet as the controllers describe it. It may take the keys of one that a force gave up. */
+    public static Tablet create(Store store, TabletDescriptor tablet) {
+        TabletRecord.Builder empty =
+                TabletRecord.newBuilder().setFormatVersion(Formats.VERSION).setTableId(tablet.getTableId());
+        return complete(store, founded(empty, tablet), TabletProgress.getDefaultInstance());
+    }
+
+    /** The change log may hold records of the tablet that had the keys before, which a history of its own tells apart. */
+    private static TabletRecord founded(TabletRecord.Builder record, TabletDescriptor tablet) {
+        return record.setTabletId(tablet.getTabletId())
+                .setKeys(tablet.getKeys())
+                .setFounders(GroupMembers.newBuilder().addAllVoters(tablet.getVotersList()))
+                .setHistory(tablet.getTabletId())
+                .setEpochBase(Math.max(0, tablet.getVersion() - 1))
+                .setShapeIndex(0)
                 .build();
-        return complete(store, record, TabletProgress.getDefaultInstance());
+    }
+
+    /** Notes that a tablet is being abandoned, so that a restart finishes it. */
+    public static void beginAbandoning(Store store, AbandonReplicaRequest request) {
+        store.write(
+                batch -> batch.put(Space.STATE, StateKeys.abandonment(request.getTabletId()), request.toByteArray()));
+    }
+
+    public static Optional<AbandonReplicaRequest> abandonment(Store store, long tabletId) {
+        return Optional.ofNullable(store.get(Space.STATE, StateKeys.abandonment(tabletId)))
+                .map(stored -> Formats.parse(AbandonReplicaRequest.parser(), stored));
+    }
+
+    /** Gives a tablet's rows, time and retry records to a new tablet, in one batch that also ends the old one. */
+    public static Tablet succeed(Store store, Tablet old, TabletDescriptor successor) {
+        TabletRecord record = founded(old.record().toBuilder().setLogFrom(old.last()), successor);
+        long id = record.getTabletId();
+        TabletProgress progress;
+        try (FrozenTablet frozen = old.freeze()) {
+            progress = frozen.header().getProgress().toBuilder()
+                    .clearAppliedIndex()
+                    .build();
+        }
+        RetryRecords retries =
+                RetryRecords.load(store, old.id(), progress.getRetryHorizon()).copy();
+        store.write(batch -> {
+            batch.delete(StateKeys.everything(old.id()));
+            batch.put(Space.STATE, StateKeys.record(id), record.toByteArray());
+            retries.save(batch, id, progress.getLast());
+            batch.put(
+                    Space.STATE,
+                    StateKeys.progress(id),
+                    progress.toBuilder()
+                            .setRetryHorizon(retries.horizon())
+                            .build()
+                            .toByteArray());
+        });
+        return Tablet.open(
+                store,
+                record,
+                progress.toBuilder().setRetryHorizon(retries.horizon()).build());
     }
 
     /** The tablets that survived a restart. What a snapshot left unfinished is erased. */

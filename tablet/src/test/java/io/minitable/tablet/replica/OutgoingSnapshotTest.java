@@ -3,12 +3,12 @@ package io.minitable.tablet.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletDescriptor;
 import io.minitable.simulation.World;
 import io.minitable.tablet.Requests;
 import io.minitable.tablet.state.Formats;
@@ -20,7 +20,6 @@ import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreOptions;
 import io.minitable.tablet.storage.rocks.RocksStore;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,7 +50,12 @@ class OutgoingSnapshotTest {
     }
 
     private OutgoingSnapshot snapshotOfSeveralChunks(Store store) {
-        Tablet tablet = StoredTablets.create(store, Requests.TABLET, Requests.TABLE, KeyRange.ALL, List.of());
+        Tablet tablet = StoredTablets.create(
+                store,
+                TabletDescriptor.newBuilder()
+                        .setTabletId(Requests.TABLET)
+                        .setTableId(Requests.TABLE)
+                        .build());
         tablet.apply(
                 tablet.appliedIndex() + 1,
                 TabletCommand.newBuilder()

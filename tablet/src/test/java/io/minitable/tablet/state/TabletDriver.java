@@ -1,9 +1,9 @@
 package io.minitable.tablet.state;
 
 import com.google.protobuf.ByteString;
-import io.minitable.core.KeyRange;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.Requests;
 import io.minitable.tablet.api.StoredRow;
@@ -23,7 +23,12 @@ final class TabletDriver {
     }
 
     static TabletDriver create(Store store) {
-        return new TabletDriver(StoredTablets.create(store, Requests.TABLET, Requests.TABLE, KeyRange.ALL, List.of()));
+        return new TabletDriver(StoredTablets.create(
+                store,
+                TabletDescriptor.newBuilder()
+                        .setTabletId(Requests.TABLET)
+                        .setTableId(Requests.TABLE)
+                        .build()));
     }
 
     List<WriteResult> apply(TabletCommand.Builder command) {

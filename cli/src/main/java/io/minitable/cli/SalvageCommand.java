@@ -1,0 +1,87 @@
+package io.minitable.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.minitable.core.Column;
+import io.minitable.core.Key;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.AbandonedRowsHeader;
+import io.minitable.protocol.StoredRow;
+import io.minitable.rpc.Messages;
+import io.minitable.sql.value.PgType;
+import io.minitable.sql.value.TextValues;
+import java.io.BufferedInputStream;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStreamWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code minitable salvage}. */
+@Command(name = "salvage", description = "Print, as CSV, the rows that a forced tablet's old replica has set aside.")
+final class SalvageCommand implements Callable<Integer> {
+    private static final int FORMAT_VERSION = 1;
+
+    /** As COPY and import read it: only NULL has no quotes. */
+    private static final CSVFormat CSV = CSVFormat.POSTGRESQL_CSV
+            .builder()
+            .setQuoteMode(QuoteMode.ALL_NON_NULL)
+            .get();
+
+    @Parameters(paramLabel = "FILE", description = "A file that minitable.kept_data lists, ending in .rows.")
+    private Path file = Path.of("");
+
+    @Option(names = "--all", description = "Also the rows that the force kept.")
+    private boolean all;
+
+    @Override
+    public Integer call() throws IOException {
+        try (InputStream stored = Files.newInputStream(file);
+                InputStream rows = new BufferedInputStream(new GZIPInputStream(stored))) {
+            CSVPrinter out = CSV.print(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
+            AbandonedRowsHeader header = AbandonedRowsHeader.parseDelimitedFrom(rows);
+            if (header == null || header.getFormatVersion() != FORMAT_VERSION) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                        file + " does not hold rows in a format that this version reads");
+            }
+            if (!header.getRequest().hasTable()) {
+                throw SqlState.UNDEFINED_TABLE.error(
+                        "the table of " + file + " had been dropped, so its columns are unknown");
+            }
+            TableSchema schema = Messages.schema(header.getRequest().getTable().getSchema());
+            out.printRecord(schema.columns().stream().map(Column::name));
+            for (StoredRow row = StoredRow.parseDelimitedFrom(rows);
+                    row != null;
+                    row = StoredRow.parseDelimitedFrom(rows)) {
+                if (all || row.getCommitTimestamp() > header.getRequest().getInheritedUntil()) {
+                    print(schema, row, out);
+                }
+            }
+            out.flush();
+        }
+        return 0;
+    }
+
+    private static void print(TableSchema schema, StoredRow row, CSVPrinter out) throws IOException {
+        List<@Nullable Object> values = schema.decode(Key.from(row.getKey()), row.getValue());
+        for (int position = 0; position < values.size(); position++) {
+            Object value = values.get(position);
+            PgType type = PgType.of(schema.columns().get(position).type());
+            out.print(value == null ? null : TextValues.format(type, value, ZoneOffset.UTC));
+        }
+        out.println();
+    }
+}

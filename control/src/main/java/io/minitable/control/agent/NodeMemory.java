@@ -1,0 +1,64 @@
+package io.minitable.control.agent;
+
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.KeptData;
+import java.io.IOException;
+import java.util.List;
+
+/** What a node remembers of its cluster across restarts. Every call blocks. */
+public interface NodeMemory {
+    long NO_CLUSTER = 0;
+
+    /** The cluster that the node's data belongs to, or {@link #NO_CLUSTER} for a new data folder. */
+    long clusterId() throws IOException;
+
+    /** Returns once the id is durable. */
+    void saveClusterId(long clusterId) throws IOException;
+
+    /** The last catalog that was saved, or one of version 0. */
+    CatalogState catalog() throws IOException;
+
+    /** Returns once the catalog is durable. */
+    void saveCatalog(CatalogState catalog) throws IOException;
+
+    /** What the node's roles have moved aside, and no operator has removed yet. */
+    List<KeptData> setAside() throws IOException;
+
+    /** For the simulator, which keeps it across a node's restarts. */
+    final class OnHeap implements NodeMemory {
+        private long clusterId = NO_CLUSTER;
+        private CatalogState catalog = CatalogState.getDefaultInstance();
+
+        public OnHeap copy() {
+            OnHeap copy = new OnHeap();
+            copy.clusterId = clusterId;
+            copy.catalog = catalog;
+            return copy;
+        }
+
+        @Override
+        public long clusterId() {
+            return clusterId;
+        }
+
+        @Override
+        public void saveClusterId(long id) {
+            clusterId = id;
+        }
+
+        @Override
+        public CatalogState catalog() {
+            return catalog;
+        }
+
+        @Override
+        public void saveCatalog(CatalogState newer) {
+            catalog = newer;
+        }
+
+        @Override
+        public List<KeptData> setAside() {
+            return List.of();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.minitable.control.leader;
+
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.KeptData;
+import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.RecoverTable;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletReplicaReport;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lists the data that is out of service but must not be deleted, and recovers or discards forgotten tables. */
+final class KeptDataKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(KeptDataKeeper.class);
+
+    private final Term term;
+    private final NodeTracker nodes;
+    private final TabletTracker tablets;
+    private final TabletCommands commands;
+    private Set<String> logged = Set.of();
+    private volatile int count;
+
+    KeptDataKeeper(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands) {
+        this.term = term;
+        this.nodes = nodes;
+        this.tablets = tablets;
+        this.commands = commands;
+    }
+
+    /** As of the last review. Any thread may ask. */
+    int count() {
+        return count;
+    }
+
+    void review() {
+        List<KeptData> all = list();
+        Set<String> present = new HashSet<>();
+        for (KeptData kept : all) {
+            String title =
+                    kept.getTableId() == 0 ? kept.getName() + " on " + kept.getNodes(0) : "table " + kept.getTableId();
+            if (present.add(title) && !logged.contains(title)) {
+                LOG.warn("Kept for an operator: {}: {}", title, kept.getDetail());
+            }
+        }
+        logged = present;
+        count = all.size();
+    }
+
+    List<KeptData> list() {
+        Catalog catalog = term.state().catalog();
+        Map<Long, Set<String>> holders = new TreeMap<>();
+        catalog.state()
+                .getKeptTablesList()
+                .forEach(kept -> holders.put(kept.getTable().getId(), new TreeSet<>()));
+        // Without a gap in the ids nothing can have been forgotten, and the walk over all replicas is spared.
+        if (catalog.state().getSkippedIdsCount() > 0) {
+            for (TabletTracker.Inventory inventory : tablets.inventories()) {
+                for (TabletReplicaReport replica : inventory.replicas().values()) {
+                    if (holders.containsKey(replica.getTableId()) || catalog.isForgotten(replica.getTableId())) {
+                        holders.computeIfAbsent(replica.getTableId(), _ -> new TreeSet<>())
+                                .add(inventory.node().getName());
+                    }
+                }
+            }
+        }
+        List<KeptData> all = new ArrayList<>();
+        holders.forEach((tableId, names) -> all.add(describe(tableId, catalog.keptTable(tableId), names)));
+        all.addAll(nodes.setAside());
+        return all;
+    }
+
+    private static KeptData describe(long tableId, Optional<KeptTable> kept, Set<String> holders) {
+        String discard = "CALL minitable.discard_table(" + tableId + ", accept_data_loss => true)";
+        String advice = kept.isEmpty() || holders.isEmpty()
+                ? "if no server that is down has more of it, " + discard
+                : "CALL minitable.recover_table(" + tableId + ", 'NAME'), or " + discard;
+        return KeptData.newBuilder()
+                .setKind("forgotten table")
+                .setName(kept.map(table -> table.getTable().getName()).orElse(""))
+                .setTableId(tableId)
+                .addAllNodes(holders)
+                .setDetail(kept.map(KeptTable::getReason).orElse("no node remembers its name or its columns")
+                        + (holders.isEmpty() ? "; no server has reported a replica; " : "; ")
+                        + advice)
+                .build();
+    }
+
+    CompletableFuture<Operation> discard(long requestId, long tableId) {
+        return commit(ControlCommand.newBuilder()
+                .setDiscardTable(ControlCommand.DiscardTable.newBuilder()
+                        .setRequestId(requestId)
+                        .setTableId(tableId)));
+    }
+
+    CompletableFuture<Operation> recover(long requestId, RecoverTable request) {
+        ControlCommand.RestoreTable.Builder command =
+                ControlCommand.RestoreTable.newBuilder().setRequestId(requestId).setTable(request);
+        if (term.state().resultOf(requestId).isPresent()) {
+            return commit(ControlCommand.newBuilder().setRestoreTable(command));
+        }
+        TableDescriptor table =
+                term.state().catalog().requireKeptTable(request.getTableId()).getTable();
+        if (!nodes.hasHeardEveryone()) {
+            throw term.tryAgain();
+        }
+        return commands.inspect(nodes, tablets, replica -> replica.getTableId() == table.getId())
+                .thenCompose(found -> commit(
+                        ControlCommand.newBuilder().setRestoreTable(command.addAllTablets(tiling(table, found)))));
+    }
+
+    /** The newest descriptor for each start key. Together they have to hold every key. */
+    private static Collection<TabletDescriptor> tiling(TableDescriptor table, List<TabletCommands.Found> found) {
+        Map<Key, TabletDescriptor> byStart = new TreeMap<>();
+        found.stream()
+                .map(each -> each.replica().getTablet())
+                .filter(tablet -> !table.getAbandonedTabletIdsList().contains(tablet.getTabletId()))
+                .sorted(Comparator.comparingLong(TabletDescriptor::getVersion))
+                .forEach(tablet -> byStart.put(Key.from(tablet.getKeys().getStart()), tablet));
+        KeyRangeMap<TabletDescriptor> held = new KeyRangeMap<>();
+        byStart.values().stream()
+                .filter(tablet -> !tablet.getSealed())
+                .forEach(tablet -> held.put(Messages.range(tablet.getKeys()), tablet));
+        List<KeyRange> missing = held.gaps(KeyRange.ALL);
+        if (!missing.isEmpty()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "no server that is up has the keys " + missing.getFirst() + " of table " + table.getId(),
+                    "Start every server that may have a replica.");
+        }
+        return byStart.values();
+    }
+
+    private CompletableFuture<Operation> commit(ControlCommand.Builder command) {
+        return term.log().propose(command).thenRun(tablets::askForFullReports).thenApply(_ -> Operation::done);
+    }
+}

@@ -1,0 +1,79 @@
+package io.minitable.control.leader;
+
+import io.minitable.control.state.NodeRegistry;
+import io.minitable.core.Micros;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.methods.ControlMethods;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hears from nodes of catalogs that the controllers have forgotten, and ends controllers that a force has replaced. */
+final class Reminders {
+    private static final Logger LOG = LoggerFactory.getLogger(Reminders.class);
+    private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(1);
+
+    private final Term term;
+    private final TabletTracker tablets;
+    private final Deadline nextAnnouncement = new Deadline();
+
+    Reminders(Term term, TabletTracker tablets) {
+        this.tablets = tablets;
+        this.term = term;
+    }
+
+    /** The barrier keeps a deposed leader, which is only behind, from taking itself for one that went back. */
+    CompletableFuture<Empty> accept(CatalogState remembered) {
+        // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.
+        var _ = new Catalog(remembered);
+        return term.log().barrier().thenCompose(_ -> recall(remembered)).thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<?> recall(CatalogState remembered) {
+        Catalog own = term.state().catalog();
+        if (remembered.getForcedAt() > own.state().getForcedAt()) {
+            String reason =
+                    ("the controllers were forced at %s, and this one is from before. Move its folder aside, and start"
+                                    + " it with an empty one. If the forced controllers are lost, start one old controller alone and"
+                                    + " force it")
+                            .formatted(Micros.toInstant(remembered.getForcedAt()));
+            throw term.environment().halt(reason, SqlState.CONFIGURATION_ERROR.error("a replaced history"));
+        }
+        if (own.accountsFor(remembered.getVersion())) {
+            return Futures.done();
+        }
+        LOG.error(
+                "The controllers have gone back in time: a node remembers catalog version {}. Its columns and roles are taken"
+                        + " over, and minitable.kept_data lists the tables that were forgotten",
+                remembered.getVersion());
+        return term.log()
+                .propose(ControlCommand.newBuilder().setRecall(remembered))
+                .thenRun(tablets::askForFullReports);
+    }
+
+    /** Two controllers that a force left behind can elect a leader, which no node may happen to remind. */
+    void announceForce() {
+        long forcedAt = term.state().catalog().state().getForcedAt();
+        if (forcedAt == 0 || !nextAnnouncement.tryRenew(term.nowNanos(), ANNOUNCEMENT_INTERVAL)) {
+            return;
+        }
+        CatalogState announcement =
+                CatalogState.newBuilder().setForcedAt(forcedAt).build();
+        term.state().nodes().withRole(NodeRole.CONTROLLER).stream()
+                .map(record -> NodeRegistry.refOf(record).getAddress())
+                .filter(address -> !address.equals(term.environment().self().getAddress()))
+                .distinct()
+                .forEach(address -> {
+                    var _ = term.environment()
+                            .rpc()
+                            .call(address, ControlMethods.REMIND, announcement, ANNOUNCEMENT_INTERVAL);
+                });
+    }
+}

@@ -1,0 +1,60 @@
+package io.minitable.control.state;
+
+import io.minitable.core.SqlState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletEntry;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives up tablets. Their table's bands get new ids in the same step, so no sample mixes two histories. */
+final class Forces {
+    private final CatalogStore store;
+    private final TabletDirectory directory;
+
+    Forces(CatalogStore store, TabletDirectory directory) {
+        this.store = store;
+        this.directory = directory;
+    }
+
+    /** Returns the tablet that holds the range from now on. */
+    long apply(ControlCommand.ForceTablet command) {
+        TabletEntry entry = directory.requireTablet(command.getTabletId());
+        if (command.getOnlyIfUnstarted() && entry.getStarted()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + command.getTabletId() + " has started");
+        }
+        TabletDescriptor lost = entry.getTablet();
+        Optional<TableDescriptor> rebuilt = withNewBands(lost.getTableId());
+        long holderId = command.hasReclaimed() ? lost.getTabletId() : store.nextId();
+        switch (command.getSourceCase()) {
+            case RECLAIMED -> directory.reclaim(command.getReclaimed());
+            case SURVIVOR -> directory.succeed(entry, command.getSurvivor(), holderId);
+            case EMPTY_ON, SOURCE_NOT_SET ->
+                directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
+        }
+        rebuilt.ifPresent(this::publish);
+        return holderId;
+    }
+
+    /** Gives up tablets that a forgotten history made, or gave up. */
+    void abandon(long tableId, List<Long> tabletIds) {
+        TableTablets table = directory.table(tableId).orElseThrow();
+        if (!table.abandonedIds().containsAll(tabletIds)) {
+            tabletIds.forEach(id -> table.abandoned.putIfAbsent(id, 0L));
+            withNewBands(tableId).ifPresent(this::publish);
+        }
+    }
+
+    private Optional<TableDescriptor> withNewBands(long tableId) {
+        return store.catalog().table(tableId).map(table -> SampleBands.rebuilt(table.descriptor(), store::nextId));
+    }
+
+    private void publish(TableDescriptor table) {
+        store.put(table.toBuilder()
+                .clearAbandonedTabletIds()
+                .addAllAbandonedTabletIds(
+                        directory.table(table.getId()).orElseThrow().abandonedIds())
+                .build());
+    }
+}

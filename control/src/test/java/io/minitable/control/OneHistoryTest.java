@@ -1,0 +1,244 @@
+package io.minitable.control;
+
+import static io.minitable.control.VirtualCluster.replicas;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.control.VirtualCluster.Node;
+import io.minitable.control.agent.NodeMemory;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.KeptData;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.SqlRole;
+import io.minitable.protocol.TabletListing;
+import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.methods.ControlMethods;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Controllers that go back in time, and forces. */
+class OneHistoryTest {
+    private final VirtualCluster cluster = new VirtualCluster(1, 6);
+    private final ControlClient client = cluster.client;
+
+    @Test
+    void aForgottenTableIsKeptAndCanBeRecoveredAndItsIdsAreNotGivenOutAgain() {
+        cluster.createTable("docs", 1);
+        Runnable goBack = copyControllers();
+        cluster.createTable("payroll", 3);
+        long payroll = cluster.table("payroll").getId();
+        Set<Long> tabletIds = Set.copyOf(cluster.model.groups.keySet());
+        goBack.run();
+
+        cluster.createTable("payroll", 2);
+        cluster.runSeconds(60);
+
+        assertThat(cluster.table("payroll").getId()).isNotEqualTo(payroll).isNotIn(tabletIds);
+        assertThat(cluster.model.groups).hasSize(6);
+        assertThat(replicasHeld()).isEqualTo(18);
+        assertThat(kept()).singleElement().satisfies(table -> {
+            assertThat(table.getName()).isEqualTo("payroll");
+            assertThat(table.getDetail()).contains("recover_table(" + payroll);
+        });
+        cluster.assertRefused(client.recoverTable(payroll, "payroll"), SqlState.DUPLICATE_TABLE);
+        cluster.await(client.recoverTable(payroll, "old_payroll"));
+        cluster.runUntil(cluster::allReady);
+        assertThat(cluster.tablets()).hasSize(6);
+        assertThat(kept()).isEmpty();
+
+        cluster.await(client.dropTable("old_payroll"));
+        cluster.runUntil(() -> replicasHeld() == 9);
+    }
+
+    @Test
+    void aForgottenTruncationLeavesNeitherGenerationInServiceUntilTheOperatorChooses() {
+        cluster.createTable("daily", 2);
+        long old = cluster.table("daily").getId();
+        Runnable goBack = copyControllers();
+        cluster.await(client.truncateTable("daily"));
+        long truncated = cluster.table("daily").getId();
+        goBack.run();
+
+        assertThat(catalog().table("daily")).isEmpty();
+        assertThat(kept()).extracting(KeptData::getTableId).containsExactly(old, truncated);
+        cluster.assertRefused(client.recoverTable(old, "daily"), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.await(client.discardTable(old));
+        cluster.await(client.recoverTable(truncated, "daily"));
+        cluster.assertRefused(client.discardTable(truncated), SqlState.UNDEFINED_OBJECT);
+
+        cluster.runUntil(() -> cluster.allReady() && replicasHeld() == 6);
+        assertThat(kept()).isEmpty();
+    }
+
+    @Test
+    void forgottenColumnsAndRolesComeBack() {
+        cluster.createTable("docs", 1);
+        cluster.await(
+                client.createRole(SqlRole.newBuilder().setName("dismissed").build()));
+        Runnable goBack = copyControllers();
+        addColumn("salary");
+        cluster.await(client.dropRole("dismissed"));
+        goBack.run();
+
+        addColumn("clicks");
+
+        assertThat(columns()).containsExactly("id", "salary", "clicks");
+        assertThat(catalog().state().getRolesList()).isEmpty();
+    }
+
+    @Test
+    void aTableWhoseNewColumnTookAForgottenOnesPlaceLeavesServiceWhenAWitnessReturns() {
+        cluster.createTable("docs", 1);
+        long id = cluster.table("docs").getId();
+        Node witness = cluster.start("witness", NodeRole.GATEWAY);
+        Map<Node, NodeMemory.OnHeap> memories = new LinkedHashMap<>();
+        cluster.nodes.values().forEach(node -> memories.put(node, node.memory.copy()));
+        memories.remove(witness);
+        Runnable goBack = copyControllers();
+        addColumn("salary");
+        cluster.runSeconds(2);
+        cluster.nodes.values().forEach(Node::crash);
+        memories.forEach((node, memory) -> node.memory = memory);
+        memories.keySet().forEach(Node::restart);
+        cluster.controllers().forEach(Node::crash);
+        goBack.run();
+        ControlClient fresh = new ControlClient(cluster.gateway.process, cluster.gateway.agent);
+        cluster.await(fresh.addColumn("docs", Column.of("clicks", ColumnType.BIGINT)));
+
+        witness.restart();
+
+        cluster.runUntil(() -> catalog().table("docs").isEmpty());
+        cluster.await(fresh.recoverTable(id, "docs"));
+        assertThat(columns()).containsExactly("id", "_mixed_2");
+    }
+
+    @Test
+    void aForgottenSplitAndForceAreLearnedAgain() {
+        cluster.createTable("docs", 1);
+        Runnable goBack = copyControllers();
+        cluster.await(client.splitTablet("docs", Key.of(5L)));
+        List<Node> lost = loseMajority(cluster.tablets().getFirst());
+        for (TabletListing tablet : cluster.tablets()) {
+            cluster.await(client.forceTablet(tablet.getRoute().getTabletId(), false));
+        }
+        List<Long> successors = tabletIds();
+        goBack.run();
+        lost.forEach(Node::restart);
+
+        cluster.runUntil(() -> cluster.allReady() && tabletIds().equals(successors) && replicasHeld() == 6);
+        lost.forEach(node -> assertThat(setAsideOn(node)).hasSize(2));
+    }
+
+    @Test
+    void aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers() {
+        cluster.createTable("docs", 1);
+        TabletListing tablet = cluster.tablets().getFirst();
+        Node late = cluster.start("late", NodeRole.GATEWAY);
+        Node away = cluster.start("away", NodeRole.GATEWAY);
+        cluster.runSeconds(2);
+        away.crash();
+        loseMajority(tablet);
+        cluster.world
+                .network()
+                .hold(packet -> packet.method().equals(ControlMethods.READ_CATALOG)
+                        && (packet.from().equals("late") || packet.to().equals("late")));
+
+        CompletableFuture<String> force = client.forceTablet(tablet.getRoute().getTabletId(), false);
+        cluster.runSeconds(30);
+        assertThat(force).isNotDone();
+        cluster.world.network().release();
+
+        assertThat(cluster.await(force)).endsWith("have not been told: away");
+        assertThat(late.agent.catalog().requireTable("docs").descriptor().getAbandonedTabletIdsList())
+                .containsExactly(tablet.getRoute().getTabletId());
+    }
+
+    @Test
+    void aForceThatFindsNoReplicaNeedsConsentAndTheReplicasThatReturnAreSetAside() {
+        cluster.createTable("docs", 1);
+        TabletListing tablet = cluster.tablets().getFirst();
+        long id = tablet.getRoute().getTabletId();
+        List<Node> lost = replicas(tablet).stream().map(cluster::node).toList();
+        lost.forEach(Node::crash);
+
+        cluster.assertRefused(client.forceTablet(id, false), SqlState.NOT_IN_PREREQUISITE_STATE);
+        assertThat(tabletIds()).containsExactly(id);
+        cluster.await(client.forceTablet(id, true));
+        lost.forEach(Node::restart);
+
+        cluster.runUntil(() -> lost.stream().allMatch(node -> setAsideOn(node).equals(Set.of(id))));
+    }
+
+    /** Returns what stops all the controllers, and starts them from their disks as they are now. */
+    private Runnable copyControllers() {
+        cluster.runSeconds(2);
+        List<Runnable> restores = new ArrayList<>();
+        for (Node controller : cluster.controllers()) {
+            MemoryDisk disk = controller.disk.copy();
+            NodeMemory.OnHeap memory = controller.memory.copy();
+            restores.add(() -> {
+                controller.disk = disk;
+                controller.memory = memory;
+                controller.restart();
+            });
+        }
+        return () -> {
+            cluster.runSeconds(2);
+            cluster.controllers().stream()
+                    .filter(node -> node.process.isAlive())
+                    .forEach(Node::crash);
+            restores.forEach(Runnable::run);
+            cluster.runSeconds(10);
+        };
+    }
+
+    private List<Node> loseMajority(TabletListing tablet) {
+        List<Node> lost =
+                replicas(tablet).subList(0, 2).stream().map(cluster::node).toList();
+        lost.forEach(Node::crash);
+        return lost;
+    }
+
+    private void addColumn(String name) {
+        cluster.await(client.addColumn("docs", Column.of(name, ColumnType.BIGINT)));
+    }
+
+    private List<String> columns() {
+        return cluster.table("docs").getSchema().getColumnsList().stream()
+                .map(ColumnDescriptor::getName)
+                .toList();
+    }
+
+    private Catalog catalog() {
+        return cluster.await(cluster.gateway.agent.refreshCatalog());
+    }
+
+    private List<KeptData> kept() {
+        return cluster.await(client.listKeptData());
+    }
+
+    private List<Long> tabletIds() {
+        return cluster.tablets().stream()
+                .map(tablet -> tablet.getRoute().getTabletId())
+                .toList();
+    }
+
+    private Set<Long> setAsideOn(Node node) {
+        return cluster.model.servers.get(node.process.self().getId()).setAside;
+    }
+
+    private int replicasHeld() {
+        return cluster.model.servers.values().stream()
+                .mapToInt(server -> server.replicas.size())
+                .sum();
+    }
+}

@@ -1,0 +1,165 @@
+package io.minitable.tablet.replica;
+
+import io.minitable.core.HashBand;
+import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.AbandonReplicaRequest;
+import io.minitable.protocol.AbandonedRowsHeader;
+import io.minitable.replication.ReplicationHost;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.tablet.api.RowCursor;
+import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.state.Formats;
+import io.minitable.tablet.state.FrozenTablet;
+import io.minitable.tablet.state.StoredTablets;
+import io.minitable.tablet.state.WriteResult;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the replicas of tablets that a force has given up. Each leaves its group and applies the rest of its log, since any
+ * entry may have been acknowledged. The survivor then becomes the new tablet, and any other's rows go to a file.
+ */
+public final class Abandonments {
+    private static final Logger LOG = LoggerFactory.getLogger(Abandonments.class);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private final Environment environment;
+    private final Replicas replicas;
+    private final StoreKeeper keeper;
+    private final ReplicationHost<List<WriteResult>> host;
+    private final AsideFolder aside;
+    private final Worker writer;
+
+    public Abandonments(
+            Environment environment,
+            Replicas replicas,
+            StoreKeeper keeper,
+            ReplicationHost<List<WriteResult>> host,
+            AsideFolder aside) {
+        this.environment = environment;
+        this.replicas = replicas;
+        this.keeper = keeper;
+        this.host = host;
+        this.aside = aside;
+        this.writer = environment.newWorker("tablet-aside", 1);
+    }
+
+    /** Call it before any group has had a turn: it finishes what a restart cut short. */
+    public void start(Cluster cluster) {
+        for (Replica replica : replicas.all()) {
+            StoredTablets.abandonment(keeper.store(), replica.id()).ifPresent(request -> withdraw(replica, request));
+        }
+        cluster.onCatalog(
+                environment.loop(),
+                catalog -> catalog.tables().stream()
+                        .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
+                        .forEach(replicas::fence));
+    }
+
+    public void begin(AbandonReplicaRequest request) {
+        Replica replica = replicas.serving(request.getTabletId());
+        if (replica == null || !keeper.canWrite()) {
+            return;
+        }
+        if (request.hasSuccessor()
+                && !replica.tablet()
+                        .record()
+                        .getKeys()
+                        .equals(request.getSuccessor().getKeys())) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + replica.id() + " has split since it was forced");
+        }
+        StoredTablets.beginAbandoning(keeper.store(), request);
+        withdraw(replica, request);
+    }
+
+    private void withdraw(Replica replica, AbandonReplicaRequest request) {
+        replica.withdraw();
+        host.withdraw(replica.id(), () -> finish(replica, request));
+    }
+
+    private CompletableFuture<Void> finish(Replica replica, AbandonReplicaRequest request) {
+        if (!replicas.holds(replica)) {
+            return Futures.done();
+        }
+        if (!keeper.canWrite()) {
+            return finishLater(replica, request);
+        }
+        if (request.hasSuccessor()) {
+            Replica heir = replicas.succeed(replica, request.getSuccessor());
+            LOG.warn("Tablet {} was forced, and goes on from this replica as tablet {}", replica.id(), heir.id());
+            return host.create(heir.id(), heir);
+        }
+        FrozenTablet tablet = replica.tablet().freeze();
+        return writer.run(() -> save(tablet, request)).exceptionallyCompose(failure -> {
+            LOG.warn(
+                    "The rows of tablet {} cannot be set aside yet: {}",
+                    replica.id(),
+                    MinitableException.from(failure).getMessage());
+            return finishLater(replica, request);
+        });
+    }
+
+    private CompletableFuture<Void> finishLater(Replica replica, AbandonReplicaRequest request) {
+        return environment.loop().after(RETRY).thenCompose(_ -> finish(replica, request));
+    }
+
+    private void save(FrozenTablet tablet, AbandonReplicaRequest request) throws IOException {
+        try (tablet) {
+            boolean isEmpty;
+            try (RowCursor rows = tablet.rows(tablet.range(), HashBand.ALL)) {
+                isEmpty = rows.next() == null;
+            }
+            if (!isEmpty) {
+                aside.keep(
+                        "tablet-%d-at-%d.rows".formatted(request.getTabletId(), tablet.at()),
+                        out -> write(tablet, request, out));
+            }
+        }
+    }
+
+    private static String write(FrozenTablet tablet, AbandonReplicaRequest request, OutputStream file)
+            throws IOException {
+        long all = 0;
+        long later = 0;
+        try (OutputStream out = new BufferedOutputStream(new GZIPOutputStream(file, BUFFER_BYTES), BUFFER_BYTES);
+                RowCursor rows = tablet.rows(tablet.range(), HashBand.ALL)) {
+            AbandonedRowsHeader.newBuilder()
+                    .setFormatVersion(Formats.VERSION)
+                    .setRequest(request)
+                    .setKeys(Messages.of(tablet.range()))
+                    .build()
+                    .writeDelimitedTo(out);
+            for (StoredRow row = rows.next(); row != null; row = rows.next()) {
+                row.toMessage().writeDelimitedTo(out);
+                all++;
+                later += row.commitTimestamp() > request.getInheritedUntil() ? 1 : 0;
+            }
+        }
+        String note =
+                "%d rows of table \"%s\" from tablet %d, which was forced; %s; `minitable salvage FILE` prints them"
+                        .formatted(
+                                all,
+                                request.getTable().getName(),
+                                request.getTabletId(),
+                                request.getInheritedUntil() == 0
+                                        ? "the table may lack all of them"
+                                        : "%d were written after %s, and the table may lack those"
+                                                .formatted(later, Micros.toInstant(request.getInheritedUntil())));
+        LOG.warn("Set aside: {}", note);
+        return note;
+    }
+}

@@ -1,0 +1,47 @@
+package io.minitable.tablet.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.minitable.core.DurableFiles;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Where the rows of abandoned replicas are kept for an operator. */
+public interface AsideFolder {
+    /** Blocks until the content and its note are durable. Replaces what has the same name. */
+    void keep(String name, Content content) throws IOException;
+
+    interface Content {
+        /** Returns a note for people. */
+        String writeTo(OutputStream out) throws IOException;
+    }
+
+    static AsideFolder at(Path folder) {
+        return (name, content) -> {
+            DurableFiles.syncEntryOf(Files.createDirectories(folder));
+            Path draft = folder.resolve(name + DurableFiles.DRAFT_SUFFIX);
+            String note;
+            try (OutputStream out = Files.newOutputStream(draft)) {
+                note = content.writeTo(out);
+            } catch (IOException | RuntimeException failure) {
+                Files.deleteIfExists(draft);
+                throw failure;
+            }
+            DurableFiles.replace(folder.resolve(name + ".txt"), (note + "\n").getBytes(UTF_8));
+            DurableFiles.publish(draft, folder.resolve(name));
+        };
+    }
+
+    /** For the simulator. The map gets each content by its name, and each note by that name with {@code .txt}. */
+    static AsideFolder in(Map<String, ByteString> files) {
+        return (name, content) -> {
+            ByteString.Output out = ByteString.newOutput();
+            files.put(name + ".txt", ByteString.copyFromUtf8(content.writeTo(out)));
+            files.put(name, out.toByteString());
+        };
+    }
+}
