@@ -11,6 +11,7 @@ import json
 import math
 import os
 import random
+import re
 import statistics
 import subprocess
 import sys
@@ -81,6 +82,11 @@ def export() -> dict[str, tuple[Path, list[tuple[str, str]]]]:
     return tables
 
 
+def transpile(sql: str, dialect: str) -> str:
+    import sqlglot
+    return sqlglot.transpile(sql, read="postgres", write=dialect)[0]
+
+
 class DuckDb:
     dialect = "duckdb"
 
@@ -96,6 +102,10 @@ class DuckDb:
             file.unlink()
             self.tables.append(table)
         self.db.execute(f"CHECKPOINT; SET threads = {PEER_THREADS}")
+
+    @staticmethod
+    def translate(sql: str) -> str:
+        return transpile(sql, "duckdb")
 
     def ask(self, sql: str) -> tuple[Rows, float]:
         began = time.process_time()
@@ -129,6 +139,16 @@ class ClickHouse:
             file.unlink()
         self.ask("USE public")
 
+    @staticmethod
+    def translate(sql: str) -> str:
+        """Mends what sqlglot leaves in a form that ClickHouse lacks."""
+        sql = re.sub(r"'(\d{4}-\d\d-\d\d)[T ]([\d:.]+)(Z|\+00)'", r"'\1 \2'", sql)
+        sql = transpile(re.sub(r"(?i)to_timestamp\(('[^']*'), '[^']*'\)", r"\1", sql).replace("::jsonb", "").replace("::json", ""), "clickhouse")
+        sql = re.sub(r"PERCENTILE_CONT\(([\d.]+)\) WITHIN GROUP \(ORDER BY ", r"quantileExactInclusive(\1)(", sql)
+        sql = re.sub(r"PERCENTILE_DISC\(([\d.]+)\) WITHIN GROUP \(ORDER BY ", r"quantileExact(\1)(", sql)
+        sql = re.sub(r"SPLIT_PART\(([\w.\"]+), ('.'), (\d+)\)", r"splitByChar(\2, \1, \3)[\3]", sql)
+        return re.sub(r"STRING_TO_ARRAY\(([\w.\"]+), ('.')\)", r"if(\1 IS NULL, [], splitByChar(\2, assumeNotNull(\1)))", sql)
+
     def start(self) -> None:
         script = ROOT / "lab/src/main/resources/io/minitable/lab/panel/clickhouse.cjs"
         self.process = subprocess.Popen(["node", script, os.environ["CHDB"], WORK / "peer.clickhouse"], text=True,
@@ -161,9 +181,8 @@ def agrees(ours: Rows, theirs: Rows) -> bool:
 
 
 def peer_millis(peer: DuckDb | ClickHouse, sql: str, ours: Rows) -> float | None:
-    import sqlglot
     try:
-        translated = sqlglot.transpile(sql, read="postgres", write=peer.dialect)[0]
+        translated = peer.translate(sql)
         (rows, first), (_, second) = peer.ask(translated), peer.ask(translated)
         return min(first, second) if agrees(ours, rows) else None
     except Exception:
