@@ -24,7 +24,15 @@ public final class PartialSql {
     /** The only operator that binds less tightly than AND. */
     private static final Pattern OR = Pattern.compile("(?i)\\bor\\b");
 
+    /** The sampling hash of a row, which only a shard has. Its low bits do not depend on the rate. */
+    public static final String HASH = "_hash";
+
     private PartialSql() {}
+
+    /** An output for the number of a row's hash part, out of a power of two. Each part is a sample of its own. */
+    public static String hashPart(int parts) {
+        return "(" + HASH + " & " + (parts - 1) + ")";
+    }
 
     /** The query, without its {@code finish}, over a relation that has exactly the rows to read. */
     public static String select(PartialQuery query, String relation) {

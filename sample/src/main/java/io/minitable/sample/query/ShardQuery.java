@@ -70,7 +70,8 @@ final class ShardQuery implements PageSource<EngineSession> {
         this.shard = (DuckDbShard) pin.store();
         this.kept = CellSql.suits(query) && query.getSerializedSize() <= MAX_KEPT_QUERY_BYTES ? kept : null;
         this.stopper = stopper;
-        this.columns = ShardView.columns(PartialSql.columnsRead(query).get(0, read.columnCount()));
+        this.columns = PartialSql.HASH + ", "
+                + ShardView.columns(PartialSql.columnsRead(query).get(0, read.columnCount()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.minitable.sql.digits;
 
 import io.minitable.engine.function.Recipes;
+import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -34,6 +35,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
             when type.isFloatingNumeric() || Math.max(number.scale(), 0) != type.scale() ->
                 Optional.of(Recipe.word(number));
             case Cast cast -> cast(cast);
+            case Call call when Variant.isMarker(call) -> of(call.arguments().getFirst());
             case Call call when call.type().is(PgType.NUMERIC) -> call(call);
             case Scalar.Variable _, Scalar.Subquery _ -> elsewhere.apply(value);
             default -> Recipe.behind(value).filter(_ -> value.type().isFloatingNumeric());

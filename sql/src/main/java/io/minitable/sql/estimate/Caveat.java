@@ -6,6 +6,9 @@ public enum Caveat {
     AT_EXTREME("the rows that equal a MIN or MAX are those at the sample's, which may not be the table's"),
     EVERY("bool_and and bool_or see only the sampled rows: an exception may lie outside the sample"),
     LIST("the list has only the sampled rows' values: rare ones may be missing"),
+    RARE_GROUPS(
+            "groups and values that are too rare to be sampled are missing, from listings and from aggregates of groups"),
+    TOP_ROWS("these are the sample's first rows in this order: most of the table's true first rows are not sampled"),
     POSITIONS("row numbers, ranks and window frames count only the sampled rows"),
     NEIGHBOURS("lag and lead see only the groups that have sampled rows: rare groups may be missing"),
     DISTINCT(

@@ -1,14 +1,21 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,19 +25,57 @@ import java.util.Map;
 /**
  * Decides what a join or a set operation stands for. The hash picks the same keys in every table, so two samples that
  * meet on their whole keys are one sample, to be scaled once. Any other pair of rows is sampled with the square of the
- * probability, and is refused.
+ * probability, and is refused. Groups may be matched with rows or with other groups, if they are well filled.
  */
 record CheckJoins(Estimator estimator) {
     Lineage join(Join join) {
-        Lineage left = estimator.visit(join.left());
-        Lineage visited = estimator.within(left).visit(join.right());
-        Lineage right = left.support() == null ? visited : visited.withoutSupport();
+        Lineage first = estimator.visit(join.left());
+        Lineage second = estimator.within(first).visit(join.right());
+        if (first.shape() == Shape.ROWS
+                && second.shape() == Shape.COMPLETE
+                && isLateral(join)
+                && second.support() != null) {
+            // Each row is given the estimates of a group of its own.
+            Lineage rows = joined(join, first, second);
+            return rows.with(ThinGroups.filled(
+                            Probe.Test.FILLED, rows.relation(), Numbers.orZero(second.support()), Scalars.integer(1)))
+                    .withoutSupport();
+        }
+        for (Lineage side : List.of(first, second)) {
+            if (side.shape() == Shape.COMPLETE && side.key().isUniqueOn(List.of()) && !isLateral(join)) {
+                side.ownColumns().forEach(estimator.scaling()::noteUniform);
+            }
+        }
+        Lineage left = matched(first, second);
+        Lineage matched = matched(second, first);
+        Lineage right = left.support() == null && !left.shape().isRows() ? matched : matched.withoutSupport();
+        left = right.shape().isRows() ? left.withoutSupport() : left;
+        return joined(join, left, right);
+    }
+
+    private static boolean isLateral(Join join) {
+        return !Collections.disjoint(
+                Trees.outerVariables(join.right()), join.left().columns());
+    }
+
+    /** Whether a row or a group finds its match depends on the groups of the other side being sampled. */
+    private static Lineage matched(Lineage side, Lineage other) {
+        return switch (other.shape()) {
+            case ROWS, PADDED_ROWS -> ThinGroups.picked(side, Probe.Test.FILLED);
+            case GROUPS -> ThinGroups.picked(side, Probe.Test.FILLED_IF_TESTED);
+            case COMPLETE, LEADING_GROUPS, SELECTION -> side;
+        };
+    }
+
+    private Lineage joined(Join join, Lineage left, Lineage right) {
         List<Scalar> conditions = Scalars.conjuncts(join.condition());
         boolean isOnKey = left.key().isEquatedWith(right.key(), conditions);
-        boolean isLateral = !Collections.disjoint(
-                Trees.outerVariables(join.right()), join.left().columns());
-        if (isLateral && left.shape().isRows() && right.readsSample() && !isOnKey) {
+        boolean isLateral = isLateral(join);
+        if (isLateral && left.shape().isRows() && right.readsSample() && !isOnKey && right.support() == null) {
             throw Refusal.JOIN.error();
+        }
+        if (isLateral) {
+            estimator.scaling().noteVarying(right.ownColumns());
         }
         Shape shape = isOnKey ? shapeOnKey(join.kind(), left, right) : shape(join.kind(), left, right);
         RowKey key = isOnKey ? commonKey(join.kind(), left, right) : key(join.kind(), conditions, left, right);
@@ -42,15 +87,45 @@ record CheckJoins(Estimator estimator) {
                         left.readsSample() || right.readsSample(),
                         left.support() == null ? right.support() : left.support())
                 .withMeanings(isLateral && !left.key().isUniqueOn(List.of()) ? perGroup(right) : right.meanings());
-        Scalar condition = estimator.reader(joined).readAnswer(join.condition()).scalar();
-        joined = joined.with(new Join(join.kind(), left.relation(), right.relation(), condition));
+        ScalarReader reader = estimator.reader(joined);
+        Read condition = reader.readAnswer(join.condition());
+        Relation rows = new Join(join.kind(), left.relation(), right.relation(), condition.scalar());
+        if (!isOnKey && (looksUp(left, right, conditions, reader) || looksUp(right, left, conditions, reader))) {
+            if (shape == Shape.PADDED_ROWS) {
+                throw Refusal.KEY_OUTSIDE_SAMPLE.error();
+            }
+            rows = Lookups.ofManyKeys(rows);
+        }
+        joined = joined.with(rows);
+        if (shape.isGroups() && condition.meaning().kind().compareTo(Kind.RANK) > 0) {
+            joined = ThinGroups.doubted(joined);
+        }
+        joined = joined.withSupportLast();
         if (join.kind() == JoinKind.INNER) {
             joined = joined.given(conditions);
         }
-        if (shape != Shape.PADDED_ROWS) {
-            return joined;
+        if (shape == Shape.PADDED_ROWS) {
+            return left.shape().isRows() ? markSides(joined, left, right) : markSides(joined, right, left);
         }
-        return left.shape().isRows() ? markSides(joined, left, right) : markSides(joined, right, left);
+        return markGroups(
+                markGroups(joined, right, join.kind().keepsLeft()),
+                left,
+                join.kind().keepsRight());
+    }
+
+    private static boolean looksUp(Lineage rows, Lineage keys, List<Scalar> conditions, ScalarReader reader) {
+        return !keys.readsSample() && Lookups.isByForeignKeys(rows, conditions, reader);
+    }
+
+    /** Where an outer join finds no group, the group may only be unsampled. */
+    private static Lineage markGroups(Lineage joined, Lineage groups, boolean isPadded) {
+        Map<Variable, Meaning> marked = new HashMap<>();
+        if (isPadded && groups.shape() == Shape.GROUPS) {
+            groups.ownColumns()
+                    .forEach(column ->
+                            marked.put(column, joined.meaningOf(column).or(Meaning.of(Kind.SAMPLED_SIDE))));
+        }
+        return joined.withMeanings(marked);
     }
 
     private static Map<Variable, Meaning> perGroup(Lineage lateral) {
@@ -89,7 +164,7 @@ record CheckJoins(Estimator estimator) {
 
     private static Shape shape(JoinKind kind, Lineage left, Lineage right) {
         if (left.shape().isGroups() && right.shape().isGroups()) {
-            return Shape.GROUPS;
+            return left.shape() == right.shape() ? left.shape() : Shape.GROUPS;
         }
         if (isKnown(right, left)) {
             return left.shape() == Shape.ROWS && kind.keepsRight() ? Shape.PADDED_ROWS : left.shape();
@@ -103,6 +178,7 @@ record CheckJoins(Estimator estimator) {
     /** Whether a side has, for the other's purposes, the rows that it would have on the source. */
     private static boolean isKnown(Lineage side, Lineage other) {
         return side.shape() == Shape.COMPLETE
+                || (side.shape() == Shape.GROUPS && other.shape().isRows())
                 || (side.shape() == Shape.LEADING_GROUPS && other.shape() != Shape.COMPLETE);
     }
 
@@ -128,10 +204,21 @@ record CheckJoins(Estimator estimator) {
     }
 
     Lineage setOperation(SetOperation operation) {
-        Lineage left = estimator.visit(operation.left()).withoutSupport();
-        Lineage right = estimator.visit(operation.right()).withoutSupport();
-        List<Variable> leftColumns = left.relation().columns();
-        List<Variable> rightColumns = right.relation().columns();
+        Lineage left = estimator.visit(operation.left());
+        Lineage right = estimator.visit(operation.right());
+        Lineage result = combined(operation, left, right);
+        if (operation.operator() != SetOperator.UNION || operation.all() || result.shape() != Shape.SELECTION) {
+            return result;
+        }
+        var unionAll =
+                new SetOperation(SetOperator.UNION, true, operation.left(), operation.right(), operation.columns());
+        Lineage all = combined(unionAll, left, right);
+        return all.shape() == Shape.ROWS ? estimator.distinct(all) : result;
+    }
+
+    private Lineage combined(SetOperation operation, Lineage left, Lineage right) {
+        List<Variable> leftColumns = left.ownColumns();
+        List<Variable> rightColumns = right.ownColumns();
         List<Binding> renaming = new ArrayList<>();
         Map<Variable, Meaning> meanings = new HashMap<>();
         for (int i = 0; i < leftColumns.size(); i++) {
@@ -144,14 +231,35 @@ record CheckJoins(Estimator estimator) {
                 && right.shape() == Shape.ROWS
                 && left.key().isEquatedWith(right.key(), RowKey.equalities(leftColumns, rightColumns));
         RowKey key = isOnKey ? left.key().projected(renaming).unlabelled() : RowKey.UNKNOWN;
+        Shape shape = isOnKey ? Shape.ROWS : shape(operation, left.shape(), right.shape());
+        boolean keepsSupport = operation.operator() == SetOperator.UNION
+                && operation.all()
+                && (left.support() != null || right.support() != null);
+        Variable support = keepsSupport ? estimator.scaling().variables().create("support", SqlType.BIGINT) : null;
         return new Lineage(
                 new SetOperation(
-                        operation.operator(), operation.all(), left.relation(), right.relation(), operation.columns()),
-                isOnKey ? Shape.ROWS : shape(operation, left.shape(), right.shape()),
+                        operation.operator(),
+                        operation.all(),
+                        operand(left, keepsSupport),
+                        operand(right, keepsSupport),
+                        support == null ? operation.columns() : Trees.append(operation.columns(), support)),
+                shape,
                 operation.operator() == SetOperator.UNION ? key.repeated() : key,
                 meanings,
                 left.readsSample() || right.readsSample(),
-                null);
+                support);
+    }
+
+    private Relation operand(Lineage side, boolean withSupport) {
+        if (!withSupport) {
+            return side.withoutSupport().relation();
+        }
+        Scalar support = side.support() == null ? new Constant(null, SqlType.BIGINT) : side.support();
+        return new Project(
+                side.relation(),
+                Trees.append(
+                        Binding.passThrough(side.ownColumns()),
+                        estimator.scaling().variables().bind("support", support)));
     }
 
     private static Shape shape(SetOperation operation, Shape left, Shape right) {

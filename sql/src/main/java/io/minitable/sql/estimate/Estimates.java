@@ -1,15 +1,25 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A query that is ready to run on samples.
@@ -18,11 +28,32 @@ import java.util.function.Predicate;
  * @param caveats what the analyst must be told
  * @param steps what was done to each aggregate, for {@code EXPLAIN}
  * @param inquiry what the bounds would like to know. Given the answers, the rewrite gives better ones.
+ * @param splitScans the scans whose rows a {@link Probe} needs in hash parts
  */
 public record Estimates(
-        Relation relation, boolean hasSupport, Set<Caveat> caveats, List<String> steps, Inquiry inquiry) {
-    /** Rewrites a query in which the scans that pass the test read a sample of this rate, and stand for their tables. */
+        Relation relation,
+        boolean hasSupport,
+        Set<Caveat> caveats,
+        List<String> steps,
+        Inquiry inquiry,
+        Set<Scan> splitScans) {
+    /**
+     * Rewrites a query in which the scans that pass the test read a sample of this rate, and stand for their tables. A sample
+     * of all the rows gets the same plan and the same probes as any other, unless a smaller one would be refused.
+     */
     public static Estimates of(
+            Relation query, Variables variables, Rate rate, Predicate<Scan> isSampled, Findings findings) {
+        try {
+            return rewrite(query, variables, rate, isSampled, findings);
+        } catch (MinitableException refusal) {
+            if (!rate.isWhole() || !refusal.is(SqlState.FEATURE_NOT_SUPPORTED)) {
+                throw refusal;
+            }
+            return rewrite(query, variables, rate, _ -> false, findings);
+        }
+    }
+
+    private static Estimates rewrite(
             Relation query, Variables variables, Rate rate, Predicate<Scan> isSampled, Findings findings) {
         var inquiry = new Inquiry(findings, isSampled);
         var scaling = new Scaling(variables, rate, inquiry, true);
@@ -32,12 +63,52 @@ public record Estimates(
             result = new Estimator(scaling, isSampled, List.of()).visit(query);
             result = result.with(rounded(result.relation(), variables));
         }
+        Relation relation = Probe.pruned(listed(result, query.columns(), scaling));
+        Set<Scan> split = Probe.allIn(relation).stream()
+                .filter(Probe::comparesHalves)
+                .flatMap(probe -> Trees.scans(probe.rows()).stream())
+                .filter(isSampled.and(Predicate.not(scaling::isLookup)))
+                .collect(Collectors.toSet());
         return new Estimates(
-                new FollowTails(inquiry, variables).apply(result.relation()),
+                new FollowTails(inquiry, variables).apply(relation),
                 result.support() != null,
-                scaling.caveats(),
-                scaling.steps(),
-                inquiry);
+                rate.isWhole() ? Set.of() : scaling.caveats(),
+                rate.isWhole() ? List.of() : scaling.steps(),
+                inquiry,
+                split);
+    }
+
+    /**
+     * Groups may be listed with their own estimates, however they were picked. But an estimate that is shown without its
+     * group, as in the size of the largest, is a statistic of all the groups.
+     */
+    private static Relation listed(Lineage result, List<Variable> columns, Scaling scaling) {
+        if (result.shape() == Shape.PADDED_ROWS) {
+            throw Refusal.AGGREGATE_OF_PADDING.error();
+        }
+        Relation rows = result.relation();
+        List<Variable> keys = new ArrayList<>();
+        Map<Variable, Boolean> values = new LinkedHashMap<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Kind kind = result.meaningOf(columns.get(i)).kind();
+            if (!kind.isEstimate()) {
+                keys.add(rows.columns().get(i));
+            } else if (kind == Kind.TOTAL || kind == Kind.STATISTIC) {
+                values.put(rows.columns().get(i), kind == Kind.TOTAL);
+            }
+        }
+        boolean isStatistic = result.shape() == Shape.COMPLETE
+                || (result.shape().isGroups()
+                        && keys.isEmpty()
+                        && !columns.stream().allMatch(scaling::isUniform));
+        Relation probed = isStatistic && Probe.hasUntested(rows, Variant::isDoubt, _ -> false)
+                ? GroupAggregates.probed(Probe.Test.STABLE_VALUES, rows, keys, values)
+                : rows;
+        boolean isSuspect = Probe.hasUntested(rows, isStatistic ? Variant::isDoubt : Variant::isSuspect, _ -> false);
+        return isSuspect
+                ? Probe.of(Probe.Test.STABLE_LISTING, probed, keys, List.of(Scalars.integer(1)), List.of())
+                        .attached()
+                : probed;
     }
 
     /** A projection at the top is changed in place, since it shares its {@code SELECT} with the query's order. */

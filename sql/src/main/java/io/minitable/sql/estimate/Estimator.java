@@ -1,8 +1,6 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.Conditions;
-import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -21,7 +19,6 @@ import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -36,18 +33,22 @@ import java.util.function.Predicate;
  */
 record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outerRows) {
     Lineage visit(Relation relation) {
+        return scaling.remember(rewrite(relation));
+    }
+
+    private Lineage rewrite(Relation relation) {
         return switch (relation) {
             case Scan scan -> scan(scan);
-            case Filter filter -> filter(filter, visit(filter.input()));
-            case Project project -> project(project, visit(project.input()));
+            case Filter filter -> filter(filter, inputOf(filter));
+            case Project project -> project(project, inputOf(project));
             case Aggregation aggregation ->
-                new ScaleAggregates(scaling, reader(visit(aggregation.input()))).apply(aggregation);
-            case Windowing windowing -> new ScaleWindows(scaling, reader(visit(windowing.input()))).apply(windowing);
+                new ScaleAggregates(scaling, reader(inputOf(aggregation))).apply(aggregation);
+            case Windowing windowing -> new ScaleWindows(scaling, reader(inputOf(windowing))).apply(windowing);
             case Join join -> new CheckJoins(this).join(join);
             case SetOperation operation -> new CheckJoins(this).setOperation(operation);
-            case Limit limit -> limit(limit, visit(limit.input()));
-            case Sort sort -> sameRows(sort, visit(sort.input()));
-            case Unnest unnest -> unnest(sameRows(unnest, visit(unnest.input())));
+            case Limit limit -> new CheckLimits(scaling).apply(limit, visit(limit.input()));
+            case Sort sort -> sameRows(sort, inputOf(sort));
+            case Unnest unnest -> unnest(unnest, visit(unnest.input()));
             case Recursion recursion -> recursion(recursion);
             case Values values ->
                 sameRows(
@@ -56,6 +57,19 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
                                 values, values.rows().size() > 1 ? RowKey.UNKNOWN : RowKey.of(List.of(), false)));
             case Relation.Raw raw -> Lineage.complete(raw, RowKey.UNKNOWN);
         };
+    }
+
+    private Lineage inputOf(Relation operator) {
+        Lineage input = visit(operator.inputs().getFirst());
+        return input.shape().isRows()
+                ? new CheckSubqueries(reader(input)).withOwnGroupsFilled(operator.scalars())
+                : input;
+    }
+
+    /** The groups of sampled rows that agree in all their columns. */
+    Lineage distinct(Lineage rows) {
+        var groups = new Aggregation(rows.relation(), Binding.passThrough(rows.ownColumns()), List.of(), List.of());
+        return new ScaleAggregates(scaling, reader(rows)).apply(groups);
     }
 
     /** The estimator for what is evaluated once for each of these rows. */
@@ -87,53 +101,23 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
 
     private Lineage filter(Filter filter, Lineage input) {
         List<Scalar> conditions = Scalars.conjuncts(filter.condition());
-        boolean isOneKey = input.shape() == Shape.ROWS
-                && (looksUpSampledKey(filter.input(), conditions)
-                        || outerRows.stream().anyMatch(outer -> input.key().isEquatedWith(outer.key(), conditions)));
+        boolean isLookup =
+                input.shape() == Shape.ROWS && Lookups.areAllSampled(filter.input(), conditions, scaling.rate());
+        if (isLookup) {
+            scaling.noteLookup((Scan) filter.input());
+        }
+        boolean isOneKey = isLookup
+                || (input.shape() == Shape.ROWS
+                        && outerRows.stream().anyMatch(outer -> input.key().isEquatedWith(outer.key(), conditions)));
         // All the rows of a sampled key are in the sample.
         Lineage rows =
                 isOneKey ? Lineage.complete(input.relation(), input.key()).withMeanings(input.meanings()) : input;
-        ScalarReader reader = reader(rows);
-        List<Scalar> rewritten = new ArrayList<>();
-        Shape shape = rows.shape();
-        for (Scalar condition : conditions) {
-            ScalarReader.Read read = reader.readCondition(condition);
-            rewritten.add(read.scalar());
-            if (read.meaning().kind() == Meaning.Kind.PADDING) {
-                throw Refusal.AGGREGATE_OF_PADDING.error();
-            }
-            if (shape == Shape.PADDED_ROWS && Padding.isNothing(read)) {
-                shape = Shape.ROWS;
-            } else if (read.meaning().kind() == Meaning.Kind.POSITIONAL) {
-                shape = Shape.SELECTION;
-            } else if (read.meaning().isPerGroup()
-                    && shape == Shape.COMPLETE
-                    && !rows.key().isUniqueOn(List.of())) {
-                shape = Shape.GROUPS;
-            }
-        }
-        return rows.with(Conditions.filter(rows.relation(), rewritten))
-                .with(shape)
-                .given(conditions);
-    }
-
-    private boolean looksUpSampledKey(Relation input, List<Scalar> conditions) {
-        if (!(input instanceof Scan scan && scan.table() instanceof Table.Stored stored)) {
-            return false;
-        }
-        KeySelection selection = KeySelection.of(stored.schema(), scan.columns(), conditions);
-        if (!selection.isPoints() || selection.ranges().size() != 1) {
-            return false;
-        }
-        if (!scaling.rate().hashes().contains(selection.keys().getFirst().hash())) {
-            throw Refusal.KEY_OUTSIDE_SAMPLE.error();
-        }
-        return true;
+        return new CheckFilters(scaling, reader(rows)).apply(conditions);
     }
 
     private Lineage project(Project project, Lineage input) {
         Map<Variable, Meaning> meanings = new HashMap<>();
-        List<Binding> bindings = reader(input).readAll(project.bindings(), meanings);
+        List<Binding> bindings = reader(input).readColumns(project.bindings(), meanings);
         Variable support = input.support();
         if (support != null) {
             bindings = Trees.append(bindings, new Binding(support, support));
@@ -143,35 +127,30 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
                 input.shape(),
                 input.key().projected(bindings),
                 meanings,
-                input.readsSample(),
+                input.readsSample()
+                        || meanings.values().stream()
+                                .anyMatch(meaning -> meaning.kind().isEstimate()),
                 support);
     }
 
-    private Lineage limit(Limit limit, Lineage input) {
-        Lineage limited = sameRows(limit, input);
-        if (input.shape() == Shape.COMPLETE || (limit.count() == Long.MAX_VALUE && limit.offset() == 0)) {
-            return limited;
-        }
-        if (!input.shape().isGroups()) {
-            boolean isLeading = input.shape() == Shape.SELECTION && ranksByTotal(limit, input, true);
-            return limited.with(isLeading ? Shape.LEADING_GROUPS : Shape.SELECTION);
-        }
-        // The smallest groups of a sample are not the source's, which it mostly lacks.
-        if (ranksByTotal(limit, input, false)) {
-            return limited.with(Shape.SELECTION);
-        }
-        return limited.with(ranksByTotal(limit, input, true) ? Shape.LEADING_GROUPS : input.shape());
-    }
-
-    private static boolean ranksByTotal(Limit limit, Lineage input, boolean descending) {
-        return limit.input() instanceof Sort sort
-                && sort.keys().getFirst().descending() == descending
-                && sort.keys().getFirst().value() instanceof Variable first
-                && input.meaningOf(first).kind() == Meaning.Kind.TOTAL;
-    }
-
-    private static Lineage unnest(Lineage unnested) {
-        return unnested.with(unnested.key().repeated()).withoutSupport();
+    /** An array of sampled values has an unknown share of the source's. */
+    private Lineage unnest(Unnest unnest, Lineage input) {
+        ScalarReader reader = reader(input);
+        Map<Variable, Meaning> meanings = new HashMap<>();
+        Lineage unnested = input.with(new Unnest(input.relation(), reader.readAll(unnest.arrays(), meanings)))
+                .with(input.key().repeated());
+        boolean isOfEstimates =
+                meanings.values().stream().anyMatch(meaning -> meaning.kind().isEstimate());
+        return isOfEstimates
+                ? new Lineage(
+                                unnested.relation(),
+                                Shape.SELECTION,
+                                unnested.key(),
+                                input.meanings(),
+                                true,
+                                input.support())
+                        .withoutSupport()
+                : unnested.withSupportLast();
     }
 
     private Lineage sameRows(Relation operator, Lineage input) {

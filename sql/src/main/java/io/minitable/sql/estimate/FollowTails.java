@@ -245,6 +245,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     private boolean canUse(Scalar scalar, Set<Variable> usable) {
         return usable.containsAll(Trees.variables(scalar))
                 && !Scalars.isVolatile(scalar)
+                && !Scalars.contains(scalar, Formula::needsGateway)
                 && !Scalars.contains(
                         scalar, part -> part instanceof Subquery subquery && hasSampledRows(subquery.relation()));
     }

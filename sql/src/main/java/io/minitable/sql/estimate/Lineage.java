@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
@@ -66,6 +67,13 @@ record Lineage(
                         meanings,
                         readsSample,
                         null);
+    }
+
+    /** For operators that have added columns after it. */
+    Lineage withSupportLast() {
+        return support == null
+                ? this
+                : with(new Project(relation, Binding.passThrough(Trees.append(ownColumns(), support))));
     }
 
     /** The columns that the relation had before it was rewritten. */

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
     static final Meaning EXACT = new Meaning(Kind.EXACT, null);
-    static final Meaning TOTAL = new Meaning(Kind.TOTAL, null);
-    static final Meaning EXTREME = new Meaning(Kind.EXTREME, null);
     static final Meaning STATISTIC = new Meaning(Kind.STATISTIC, null);
 
     Meaning(Kind kind, @Nullable OneRow oneRow) {
@@ -34,10 +32,16 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
         PADDING,
         /** A scaled count or sum, which may be added up further. */
         TOTAL,
-        /** The rank of a group from the top, or something made of that and exact values. */
+        /** The rank of a group from the top, a cut by its size, or something made of those and exact values. */
         RANK,
-        /** The least or greatest sampled value. */
-        EXTREME,
+        /** The place of a group in some other order. */
+        ORDINAL,
+        /** The least sampled value. */
+        MINIMUM,
+        /** The greatest sampled value. */
+        MAXIMUM,
+        /** A list of sampled values, which lacks most of the source's. */
+        LIST,
         /** Any other estimate. */
         STATISTIC,
         /** A window function over sampled rows, whose neighbours on the source are others. */
@@ -45,6 +49,10 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
 
         boolean isEstimate() {
             return compareTo(TOTAL) >= 0;
+        }
+
+        boolean isExtreme() {
+            return this == MINIMUM || this == MAXIMUM;
         }
     }
 

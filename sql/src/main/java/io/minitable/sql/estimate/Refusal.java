@@ -2,17 +2,28 @@ package io.minitable.sql.estimate;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.engine.Sql;
+import java.util.stream.Stream;
 
 /** The questions that a sample would answer with a misleading number. */
 public enum Refusal {
-    AGGREGATE_OF_GROUPS(
-            "a sample cannot estimate an aggregate over groups, other than a sum of their sums or counts",
-            "Rare groups are missing from a sample. For the number of groups use count(DISTINCT ...)"),
-    AGGREGATE_OF_ESTIMATES(
-            "a sample cannot estimate an aggregate over the estimates of a correlated subquery, a lateral join or a window, other than a sum of a subquery's sums or counts",
-            "Small counts come out as zero or far too large. List the estimates, aggregate the table's rows directly"),
+    THIN_GROUPS(
+            "the answer depends on groups with too few sampled rows, or on rows being absent from a group",
+            "Use a larger sample or coarser groups. For the number of groups use count(DISTINCT ...)"),
+    DRIFT(
+            "the answer depends on the sample's rate, so it is no fair estimate: half of the sample gives another",
+            "Sampling noise decides which groups count. Use a larger sample or coarser groups"),
+    NO_WITNESS(
+            "no sampled row matches, and a sample cannot tell that none exists",
+            "List the count with minitable_high(count(...)), use a larger sample"),
+    POSITION(
+            "a sample cannot find the row at a given position, as with OFFSET",
+            "Most rows before it are not sampled. Use a percentile, or a condition on the sorted column"),
+    SUBTOTALS_OF_COPIES(
+            "a sample cannot estimate subtotals of a distinct count over rows that a join, unnest or UNION ALL repeats",
+            "Ask for each level of ROLLUP, CUBE or GROUPING SETS apart"),
     AGGREGATE_OF_SELECTION(
-            "a sample cannot estimate an aggregate over distinct values, limited rows, window functions, or a mix of sampled and unsampled rows",
+            "a sample cannot estimate an aggregate over limited rows, positions of rows, a list of sampled values, or a mix of sampled and unsampled rows",
             "Aggregate the table's rows directly, and for the number of distinct values use count(DISTINCT ...)"),
     AGGREGATE_OF_PADDING(
             "a sample cannot tell which rows of the other table have no match in an outer join",
@@ -40,8 +51,7 @@ public enum Refusal {
             "a sample cannot tell that a row has no match in a sampled table",
             "Most matching rows are outside the sample. Join the sampled table to the other one instead"),
     RECURSION("a sample cannot be read in a recursive query", "Read only small tables there"),
-    KEY_OUTSIDE_SAMPLE(
-            "that key is outside the sample, which cannot tell whether its row exists", "Look up a sampled key"),
+    KEY_OUTSIDE_SAMPLE("a key is outside the sample, which cannot tell whether its row exists", "Look up sampled keys"),
     INDIRECT_LOOKUP(
             "the query picks one key in a way that does not show whether it is in the sample",
             "Compare the table's key columns directly with constants of their types"),
@@ -59,6 +69,21 @@ public enum Refusal {
     Refusal(String message, String advice) {
         this.message = message;
         this.advice = advice;
+    }
+
+    /** The refusal as an argument for the engine's {@code error()}. */
+    String raised() {
+        return Sql.text(SqlState.FEATURE_NOT_SUPPORTED.code() + ": " + message);
+    }
+
+    /** Gives back its hint to a refusal that the engine has raised. */
+    public static MinitableException restored(MinitableException failure) {
+        return Stream.of(values())
+                .filter(refusal ->
+                        failure.is(SqlState.FEATURE_NOT_SUPPORTED) && refusal.message.equals(failure.getMessage()))
+                .map(Refusal::error)
+                .findAny()
+                .orElse(failure);
     }
 
     public MinitableException error() {

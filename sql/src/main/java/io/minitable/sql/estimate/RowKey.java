@@ -4,6 +4,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.Collections;
@@ -92,6 +93,18 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
                 && parts.stream()
                         .allMatch(part -> part.partners(conditions).stream()
                                 .anyMatch(partner -> Collections.disjoint(Trees.variables(partner), ownColumns)));
+    }
+
+    /** Whether the conditions set every column to something from outside the rows, and not all to constants. */
+    boolean isLookedUpBy(List<Scalar> conditions, List<Variable> ownColumns) {
+        List<List<Scalar>> partners = parts.stream()
+                .map(part -> part.partners(conditions).stream()
+                        .filter(partner -> Collections.disjoint(Trees.variables(partner), ownColumns))
+                        .toList())
+                .toList();
+        return isSampled
+                && partners.stream().noneMatch(List::isEmpty)
+                && !partners.stream().flatMap(List::stream).allMatch(Constant.class::isInstance);
     }
 
     /** The conditions that two lists of columns are equal, as {@code IN} and set operations compare them. */

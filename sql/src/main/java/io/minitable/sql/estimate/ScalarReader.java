@@ -1,14 +1,14 @@
 package io.minitable.sql.estimate;
 
-import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
-import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,8 +19,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Finds what the expressions over one relation mean, checks their thresholds, and rewrites their subqueries. */
-record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, Read> subqueries) {
-    private static final Set<String> ARRAY_LENGTHS = Set.of("cardinality", "array_length", "array_upper");
+record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, Lineage> subqueries) {
+    private static final Set<String> ARRAY_LENGTHS =
+            Set.of("cardinality", "array_length", "array_upper", "json_array_length", "jsonb_array_length");
 
     record Read(Scalar scalar, Meaning meaning) {}
 
@@ -30,14 +31,28 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
         for (Binding binding : bindings) {
             Read read = readAnswer(binding.value());
             meanings.put(binding.variable(), read.meaning());
+            if (nested.scaling().isUniform(read.scalar())) {
+                nested.scaling().noteUniform(binding.variable());
+            }
             rewritten.add(new Binding(binding.variable(), read.scalar()));
         }
         return rewritten;
     }
 
-    /** Reads a condition that rows must pass. Only there may a complete table be matched against a sample. */
-    Read readCondition(Scalar condition) {
-        return condition instanceof Subquery subquery ? subquery(subquery, true) : readAnswer(condition);
+    /** The same for the columns of a projection, where a test for some row is shown and so must have found one. */
+    List<Binding> readColumns(List<Binding> bindings, Map<Variable, Meaning> meanings) {
+        List<Binding> rewritten = new ArrayList<>(readAll(bindings, meanings));
+        for (int i = 0; i < bindings.size(); i++) {
+            Binding column = rewritten.get(i);
+            if (meanings.getOrDefault(column.variable(), Meaning.EXACT).kind().isEstimate()) {
+                rewritten.set(
+                        i,
+                        new Binding(
+                                column.variable(),
+                                new ZeroTests(this).witnessed(bindings.get(i).value(), column.value())));
+            }
+        }
+        return rewritten;
     }
 
     /** Reads a whole column or condition, which must not claim that rows are absent. */
@@ -54,8 +69,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
             return new Read(variable, nested.perGroupMeaningOf(variable).orElse(input.meaningOf(variable)));
         }
         if (scalar instanceof Subquery subquery) {
-            // Rules read an operand again, which would double the work at each level of nesting.
-            return subqueries.computeIfAbsent(subquery, _ -> subquery(subquery, false));
+            return new CheckSubqueries(this).read(subquery);
         }
         List<Read> operands = new ArrayList<>();
         Scalar rewritten = scalar.map(operand -> {
@@ -72,37 +86,85 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
         if (kind.isEstimate() && rewritten instanceof Call call && ARRAY_LENGTHS.contains(call.name())) {
             throw Refusal.LENGTH_OF_LIST.error();
         }
+        if (rewritten instanceof Call call && kind == Meaning.Kind.LIST) {
+            if (call.name().equals("[]") && !operands.getLast().scalar().equals(Scalars.integer(1))) {
+                throw Refusal.POSITION.error();
+            }
+            if (call.name().endsWith("length")) {
+                throw Refusal.LENGTH_OF_LIST.error();
+            }
+            if (call.type().equals(SqlType.BOOLEAN) && operands.size() > 1 && input.shape() == Shape.COMPLETE) {
+                return new Read(nested.scaling().witnessed(call, true), Meaning.STATISTIC);
+            }
+        }
         if (rewritten instanceof Call call && comparesWithExtreme(call, operands)) {
             nested.scaling().note(Caveat.AT_EXTREME);
         }
+        var cuts = new Cuts(nested.scaling(), input);
         Meaning meaning = switch (rewritten) {
             case Cast _ -> operands.getFirst().meaning();
             case Call call when !kind.isEstimate() -> Meaning.of(new Padding(this).kindOf(call, operands));
-            case Call call -> new Meaning(kindOf(call.name(), kind, operands), Thresholds.follow(call, operands));
+            case Call call ->
+                new Meaning(
+                        kindOf(call, kind, operands),
+                        cuts.isLowFloor(call, operands) ? null : Thresholds.follow(call, operands));
             default -> Meaning.of(kind.isEstimate() ? kind : Meaning.Kind.PADDING);
         };
-        boolean isPerGroup =
-                operands.stream().anyMatch(operand -> operand.meaning().isPerGroup());
-        return new Read(Thresholds.guarded(rewritten, operands), meaning.perGroup(isPerGroup));
+        meaning = meaning.perGroup(
+                operands.stream().anyMatch(operand -> operand.meaning().isPerGroup()));
+        if (!(Thresholds.guarded(rewritten, operands) instanceof Call call)) {
+            return new Read(rewritten, meaning);
+        }
+        return cuts.doubted(
+                call,
+                IntStream.range(0, operands.size())
+                        .mapToObj(i -> new Read(
+                                call.arguments().get(i), operands.get(i).meaning()))
+                        .toList(),
+                meaning);
+    }
+
+    /** The rewritten relation of a subquery. Rules read an operand again, which would double the work at each level. */
+    Lineage inner(Subquery subquery) {
+        return subqueries.computeIfAbsent(subquery, _ -> nested.visit(subquery.relation()));
     }
 
     /** Whether it picks the rows that are at the sample's extreme, of which there is one whatever the source has. */
     private static boolean comparesWithExtreme(Call call, List<Read> operands) {
         return Set.of("=", ">=", "<=").contains(call.name())
-                && operands.stream().anyMatch(operand -> operand.meaning().kind() == Meaning.Kind.EXTREME)
+                && operands.stream()
+                        .anyMatch(operand -> operand.meaning().kind().isExtreme())
                 && operands.stream()
                         .anyMatch(operand ->
                                 !operand.meaning().kind().isEstimate() && !(operand.scalar() instanceof Constant));
     }
 
-    private static Meaning.Kind kindOf(String function, Meaning.Kind highest, List<Read> operands) {
-        if (highest == Meaning.Kind.RANK
-                && operands.stream().anyMatch(operand -> operand.meaning().kind() == Meaning.Kind.TOTAL)) {
-            return Meaning.Kind.STATISTIC;
+    private Meaning.Kind kindOf(Call call, Meaning.Kind highest, List<Read> operands) {
+        if (highest == Meaning.Kind.LIST) {
+            return call.type().kind().isArray() ? highest : Meaning.Kind.STATISTIC;
         }
-        return highest == Meaning.Kind.EXTREME || (highest == Meaning.Kind.TOTAL && !isLinear(function, operands))
-                ? Meaning.Kind.STATISTIC
-                : highest;
+        // A group's share of a grand total is as good as its total.
+        List<Read> varying = operands.stream()
+                .map(operand -> Set.of("*", "/").contains(call.name())
+                                && isGrand(operand)
+                                && !nested.scaling().isUniform(call)
+                        ? new Read(operand.scalar(), Meaning.EXACT)
+                        : operand)
+                .toList();
+        List<Meaning.Kind> kinds =
+                varying.stream().map(operand -> operand.meaning().kind()).toList();
+        boolean hasTotal = kinds.contains(Meaning.Kind.TOTAL);
+        if (hasTotal && Collections.max(kinds).compareTo(Meaning.Kind.RANK) <= 0 && isLinear(call.name(), varying)) {
+            return Meaning.Kind.TOTAL;
+        }
+        boolean isArithmetic = highest == Meaning.Kind.TOTAL
+                || highest.isExtreme()
+                || (hasTotal && highest != Meaning.Kind.POSITIONAL);
+        return isArithmetic ? Meaning.Kind.STATISTIC : highest;
+    }
+
+    private boolean isGrand(Read value) {
+        return input.shape().isGroups() && nested.scaling().isUniform(value.scalar());
     }
 
     /** Whether adding up the call's results is, but for rounding, the same as calling it on the added-up totals. */
@@ -122,7 +184,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
                 IntStream.range(0, operands.size())
                         .allMatch(i -> (i % 2 == 1 || i == operands.size() - 1)
                                 ? isTotalOrNothing(operands.get(i))
-                                : !operands.get(i).meaning().kind().isEstimate());
+                                : operands.get(i).meaning().kind() != Meaning.Kind.TOTAL);
             default -> false;
         };
     }
@@ -132,58 +194,5 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, R
                 || (operand.scalar() instanceof Constant constant
                         && (constant.value() == null
                                 || (constant.value() instanceof Number number && number.doubleValue() == 0)));
-    }
-
-    private Read subquery(Subquery subquery, boolean isCondition) {
-        Lineage inner = nested.visit(subquery.relation()).withoutSupport();
-        Scalar rewritten = subquery.withRelation(inner.relation())
-                .map(operand -> read(operand).scalar());
-        if (subquery.kind() == SubqueryKind.ANY && inner.meanings().containsValue(Meaning.EXTREME)) {
-            nested.scaling().note(Caveat.AT_EXTREME);
-        }
-        Meaning value = subquery.kind() == SubqueryKind.SCALAR
-                ? inner.meaningOf(inner.relation().columns().getFirst())
-                : Meaning.EXACT;
-        if (input.shape() == Shape.PADDED_ROWS) {
-            value = value.besideOtherPadding();
-        }
-        if (!inner.readsSample()) {
-            return new Read(rewritten, value);
-        }
-        boolean isCorrelated = !Collections.disjoint(
-                Trees.outerVariables(subquery.relation()), input.relation().columns());
-        boolean varies = isCorrelated && !input.key().isUniqueOn(List.of());
-        if (isSound(subquery, inner, isCorrelated)) {
-            boolean isPartialList = subquery.kind() == SubqueryKind.ARRAY
-                    && inner.shape() != Shape.COMPLETE
-                    && inner.shape() != Shape.LEADING_GROUPS;
-            return new Read(rewritten, isPartialList ? Meaning.STATISTIC : value.perGroup(varies));
-        }
-        if (input.shape() != Shape.COMPLETE) {
-            throw Refusal.JOIN.error();
-        }
-        if (!isCondition && (subquery.kind() == SubqueryKind.ANY || subquery.kind() == SubqueryKind.EXISTS)) {
-            throw Refusal.ANTI_JOIN.error();
-        }
-        boolean isGroupTotal = inner.shape().isGroups() && value.kind() == Meaning.Kind.TOTAL;
-        Meaning meaning = isGroupTotal ? value : value.or(Meaning.of(Meaning.Kind.POSITIONAL));
-        return new Read(rewritten, meaning.perGroup(varies && value.kind().isEstimate()));
-    }
-
-    private boolean isSound(Subquery subquery, Lineage inner, boolean isCorrelated) {
-        if (subquery.kind() == SubqueryKind.ANY && subquery.operator().equals("=") && inner.shape() == Shape.ROWS) {
-            return input.key()
-                    .isEquatedWith(
-                            inner.key(),
-                            RowKey.equalities(
-                                    subquery.operands(), inner.relation().columns()));
-        }
-        if (isCorrelated) {
-            return inner.shape() == Shape.COMPLETE
-                    && (input.shape() == Shape.COMPLETE || input.shape().isGroups());
-        }
-        boolean isList = subquery.kind() == SubqueryKind.ANY
-                || (subquery.kind() == SubqueryKind.ARRAY && input.shape().isRows());
-        return !isList || inner.shape() == Shape.COMPLETE || inner.shape() == Shape.LEADING_GROUPS;
     }
 }

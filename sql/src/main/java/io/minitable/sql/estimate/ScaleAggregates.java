@@ -1,9 +1,14 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -12,13 +17,15 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scales the first aggregation over sampled rows, and lets later ones only add up its totals.
+ * Scales the first aggregation over sampled rows. A later one may add up all its totals. If it does anything else with them,
+ * or if estimates have picked its rows, it gets a {@link Probe}.
  *
  * <pre>
  * Aggregation[k; count(*), avg(x)](sample)  →  Project[k, n × 100, a](Aggregation[k; n = count(*), a = avg(x)](sample))
@@ -27,18 +34,25 @@ import org.jspecify.annotations.Nullable;
 final class ScaleAggregates {
     static final String SAMPLE_ROWS = "minitable_sample_rows";
     static final Set<String> TOTALS = Set.of("count", "sum", "regr_count", "regr_sxx", "regr_syy", "regr_sxy");
-    private static final Set<String> EXTREMES = Set.of("min", "max", "bool_and", "bool_or", "every");
     static final Set<String> LISTS = Set.of("string_agg", "array_agg", "json_agg", "jsonb_agg");
 
     private final Scaling scaling;
     private final ScalarReader reader;
+    private final GroupAggregates ofGroups;
     private final Lineage input;
     private final Aggregates aggregates;
     private final Map<Variable, Meaning> meanings = new HashMap<>();
 
+    /** The results that a probe would compare, and whether each is a total. */
+    private final Map<Variable, Boolean> compared = new LinkedHashMap<>();
+
+    private boolean dependsOnGrouping;
+    private boolean picksGroups;
+
     ScaleAggregates(Scaling scaling, ScalarReader reader) {
         this.scaling = scaling;
         this.reader = reader;
+        this.ofGroups = new GroupAggregates(reader);
         this.input = reader.input();
         this.aggregates = new Aggregates(scaling.variables());
     }
@@ -51,29 +65,40 @@ final class ScaleAggregates {
             throw (isPlain ? Refusal.INDIRECT_LOOKUP : Refusal.SUBTOTALS_OF_KEYS).error();
         }
         boolean isExact = isByKey || input.shape() == Shape.COMPLETE;
-        boolean mergesRows = !isPlain
-                || !input.key().isUniqueOn(keys.stream().map(Binding::value).toList());
-        if (!aggregation.aggregates().isEmpty() && (mergesRows || !isExact)) {
-            checkKeys(keys, isExact);
+        boolean isDistinct = aggregation.aggregates().isEmpty();
+        boolean mergesRows = !isDistinct
+                && (!isPlain
+                        || !input.key()
+                                .isUniqueOn(keys.stream().map(Binding::value).toList()));
+        if (mergesRows) {
+            keys.forEach(key -> checkKey(meanings.getOrDefault(key.variable(), Meaning.EXACT), isExact));
         }
+        var ofRows = new RowAggregates(scaling, input, aggregation, keys, aggregates);
         List<Binding> results = new ArrayList<>();
         for (Binding binding : aggregation.aggregates()) {
-            ScalarReader.Read read = reader.read(binding.value());
-            Aggregate aggregate = (Aggregate) read.scalar();
-            ScalarReader.Read result = aggregate.name().equals("grouping")
-                    ? new ScalarReader.Read(aggregates.add(binding.value()), Meaning.EXACT)
-                    : isExact ? ofComplete(aggregate, read.meaning(), mergesRows) : ofSample(aggregate, read.meaning());
+            Read result = estimate(binding, isExact, mergesRows, ofRows);
             meanings.put(
-                    binding.variable(), result.meaning().perGroup(read.meaning().isPerGroup() && !keys.isEmpty()));
+                    binding.variable(),
+                    result.meaning().perGroup(result.meaning().isPerGroup() && !keys.isEmpty()));
             results.add(new Binding(binding.variable(), result.scalar()));
         }
-        Variable support = isExact || results.isEmpty() ? null : addSupport(results);
-        Relation relation = aggregates.over(input.relation(), keys, aggregation.groupingSets(), results);
+        boolean isCountable = !isExact && input.shape() != Shape.SELECTION;
+        Variable support = isCountable ? addSupport(results) : null;
+        Relation relation = aggregates.over(doubted(ofRows.rows()), keys, aggregation.groupingSets(), results);
+        if (dependsOnGrouping && input.shape() == Shape.GROUPS) {
+            scaling.note(Caveat.RARE_GROUPS);
+        }
+        if (!isDistinct && !isByKey && (mergesRows || !isExact)) {
+            relation = probed(relation, keys, support);
+        }
         if (isExact) {
             RowKey key = isByKey ? new RowKey(input.key().projected(keys).parts(), true, true) : keyOf(aggregation);
             return new Lineage(relation, input.shape(), key, meanings, input.readsSample(), null);
         }
-        return new Lineage(relation, shapeOf(aggregation), keyOf(aggregation), meanings, true, support);
+        if (isDistinct && !keys.isEmpty()) {
+            scaling.note(Caveat.RARE_GROUPS);
+        }
+        return new Lineage(relation, shapeOf(keys), keyOf(aggregation), meanings, true, support);
     }
 
     private boolean hasGroupsOfOneKey(List<Binding> keys, List<List<Variable>> groupingSets) {
@@ -84,11 +109,12 @@ final class ScaleAggregates {
                         : groupingSets.stream().anyMatch(key::followsFrom));
     }
 
-    private Shape shapeOf(Aggregation aggregation) {
-        if (aggregation.keys().isEmpty()) {
+    private Shape shapeOf(List<Binding> keys) {
+        if (keys.isEmpty()) {
             return Shape.COMPLETE;
         }
-        return aggregation.aggregates().isEmpty() ? Shape.SELECTION : Shape.GROUPS;
+        boolean isPositional = meanings.values().stream().anyMatch(meaning -> meaning.kind() == Kind.POSITIONAL);
+        return input.shape() == Shape.SELECTION || isPositional ? Shape.SELECTION : Shape.GROUPS;
     }
 
     private static RowKey keyOf(Aggregation aggregation) {
@@ -97,21 +123,99 @@ final class ScaleAggregates {
                 : RowKey.UNKNOWN;
     }
 
-    private void checkKeys(List<Binding> keys, boolean isExact) {
-        for (Binding key : keys) {
-            Meaning meaning = meanings.getOrDefault(key.variable(), Meaning.EXACT);
-            if (isExact && !meaning.isPerGroup()) {
-                continue;
-            }
-            Meaning.Kind kind = meaning.kind();
-            if (kind == Meaning.Kind.POSITIONAL) {
-                throw Refusal.AGGREGATE_OF_SELECTION.error();
-            }
-            // Ranks may be keys, as in a chart of the top five and the rest.
-            if (kind.isEstimate() && kind != Meaning.Kind.RANK && !input.shape().isRows()) {
-                throw Refusal.AGGREGATE_OF_GROUPS.error();
+    private void checkKey(Meaning key, boolean isExact) {
+        if (key.kind() == Kind.POSITIONAL && (key.isPerGroup() || !isExact)) {
+            throw Refusal.AGGREGATE_OF_SELECTION.error();
+        }
+        // Ranks may be keys, as in a chart of the top five and the rest.
+        if (key.isPerGroup() || (input.shape().isGroups() && key.kind().isEstimate() && key.kind() != Kind.RANK)) {
+            dependsOnGrouping = true;
+            picksGroups = true;
+        }
+    }
+
+    private Read estimate(Binding binding, boolean isExact, boolean mergesRows, RowAggregates ofRows) {
+        Aggregate written = (Aggregate) binding.value();
+        if (written.name().equals("grouping")) {
+            return new Read(aggregates.add(written), Meaning.EXACT);
+        }
+        Read read = reader.read(written);
+        Meaning operands = read.meaning();
+        Aggregate aggregate = (Aggregate) read.scalar();
+        if (!isExact && written.name().equals("bit_xor")) {
+            throw Refusal.CHECKSUM.error();
+        }
+        if ((!isExact && input.shape() == Shape.SELECTION)
+                || (operands.kind() == Kind.POSITIONAL && (mergesRows || !isExact))) {
+            throw Refusal.AGGREGATE_OF_SELECTION.error();
+        }
+        boolean isOfRows = !isExact && input.shape().isRows();
+        boolean isOfGroups = (!isExact && !isOfRows) || (operands.isPerGroup() && mergesRows);
+        if (isOfGroups && (isOfRows || ofGroups.dependsOnGrouping(written))) {
+            dependsOnGrouping = true;
+            picksGroups |= ofGroups.picks(written);
+            aggregate = (Aggregate) ThinGroups.doubtedForEachRow(aggregate, scaling);
+            aggregate = isOfRows ? aggregate : ofGroups.withAbsenceDoubted(aggregate);
+        }
+        if (isComparable(written, operands, isOfRows)) {
+            compared.put(binding.variable(), TOTALS.contains(written.name()));
+        }
+        Read result;
+        if (isOfRows) {
+            RowAggregates.check(written, reader);
+            result = ofRows.estimate(aggregate);
+        } else {
+            result = isExact && !operands.kind().isEstimate() ? ofExact(aggregate) : ofEstimates(aggregate, written);
+        }
+        return new Read(result.scalar(), result.meaning().perGroup(isExact && operands.isPerGroup()));
+    }
+
+    /** An extreme or a distinct count of rows moves with the rate anyway, and a mean of them by chance alone. */
+    private boolean isComparable(Aggregate aggregate, Meaning operands, boolean isOfRows) {
+        return aggregate.side() == Side.ESTIMATE
+                && !aggregate.name().equals(SAMPLE_ROWS)
+                && !ofGroups.carriesLabel(aggregate)
+                && (!isOfRows
+                        || operands.kind().isEstimate()
+                        || (TOTALS.contains(aggregate.name()) && !aggregate.distinct()));
+    }
+
+    /** Nothing is missing, so nothing is scaled, and an exact value is its own bound. */
+    private Read ofExact(Aggregate aggregate) {
+        return new Read(
+                aggregates.add(
+                        aggregate.name().equals(SAMPLE_ROWS)
+                                ? Aggregates.countRows(aggregate.filter())
+                                : aggregate.withSide(Side.ESTIMATE)),
+                Meaning.EXACT);
+    }
+
+    private Read ofEstimates(Aggregate aggregate, Aggregate written) {
+        Variable support = input.support();
+        if (aggregate.name().equals(SAMPLE_ROWS)) {
+            return support == null
+                    ? ofExact(aggregate)
+                    : new Read(Numbers.stored(sumOf(support, aggregate.filter()), SqlType.BIGINT), Meaning.STATISTIC);
+        }
+        if (aggregate.side() != Side.ESTIMATE && !scaling.rate().isWhole()) {
+            return new Read(new Constant(null, aggregate.type()), Meaning.STATISTIC);
+        }
+        Meaning meaning = Meaning.STATISTIC;
+        if (ofGroups.isSumOfTotals(written)) {
+            scaling.noteSumOfTotals();
+            meaning = reader.read(written.arguments().getFirst()).meaning();
+        } else if (ofGroups.carriesLabel(written)) {
+            Kind kind = reader.read(written).meaning().kind();
+            meaning = kind == Kind.RANK || kind == Kind.ORDINAL ? Meaning.of(Kind.ORDINAL) : Meaning.STATISTIC;
+            if (!kind.isEstimate()) {
+                scaling.noteUnscaled(written.name());
             }
         }
+        return new Read(aggregates.add(aggregate.withSide(Side.ESTIMATE)), meaning);
+    }
+
+    private Variable sumOf(Variable support, @Nullable Scalar filter) {
+        return aggregates.add(Aggregates.call("sum", filter, SqlType.BIGINT, support));
     }
 
     private @Nullable Variable addSupport(List<Binding> results) {
@@ -119,110 +223,55 @@ final class ScaleAggregates {
         if (!input.shape().isRows() && below == null) {
             return null;
         }
-        Aggregate rows = below == null || input.shape().isRows()
-                ? Aggregates.countRows(null)
-                : Aggregates.call("sum", null, SqlType.BIGINT, below);
-        results.add(scaling.variables().bind("support", aggregates.add(rows)));
+        Variable rows = below == null || input.shape().isRows()
+                ? aggregates.add(Aggregates.countRows(null))
+                : sumOf(below, null);
+        scaling.noteSupport(rows);
+        results.add(scaling.variables().bind("support", rows));
         return results.getLast().variable();
     }
 
-    /** Nothing is missing, so nothing is scaled, and an exact value is its own bound. */
-    private ScalarReader.Read ofComplete(Aggregate aggregate, Meaning operands, boolean mergesRows) {
-        if (aggregate.name().equals(SAMPLE_ROWS)) {
-            return new ScalarReader.Read(aggregates.add(Aggregates.countRows(aggregate.filter())), Meaning.EXACT);
+    private Relation doubted(Relation rows) {
+        if (!dependsOnGrouping) {
+            return rows;
         }
-        if (!operands.kind().isEstimate()) {
-            return new ScalarReader.Read(aggregates.add(aggregate.withSide(Side.ESTIMATE)), Meaning.EXACT);
+        Lineage groups = input.with(rows);
+        if (input.shape() == Shape.GROUPS && !picksGroups && !Probe.hasUntested(rows, Variant::isDoubt, _ -> false)) {
+            groups = groups.with(Probe.counting(Probe.Test.NOT_EMPTY, rows));
         }
-        if (isSumOfTotals(aggregate, reader)) {
-            return ofEstimates(
-                    aggregate, reader.read(aggregate.arguments().getFirst()).meaning());
+        if (input.shape().isGroups()) {
+            groups = picksGroups && input.shape() == Shape.GROUPS
+                    ? ThinGroups.picked(groups, Probe.Test.FILLED_IF_TESTED)
+                    : ThinGroups.doubted(groups);
         }
-        if (operands.isPerGroup() && mergesRows) {
-            throw Refusal.AGGREGATE_OF_ESTIMATES.error();
-        }
-        return ofEstimates(aggregate, Meaning.STATISTIC);
+        return input.meanings().values().stream().anyMatch(Meaning::isPerGroup)
+                ? ThinGroups.doubtedForEachRow(groups.relation(), scaling)
+                : groups.relation();
     }
 
-    private ScalarReader.Read ofEstimates(Aggregate aggregate, Meaning meaning) {
-        return aggregate.side() == Side.ESTIMATE
-                ? new ScalarReader.Read(aggregates.add(aggregate), meaning)
-                : new ScalarReader.Read(new Constant(null, aggregate.type()), Meaning.STATISTIC);
-    }
-
-    private ScalarReader.Read ofSample(Aggregate aggregate, Meaning operands) {
-        if (input.shape().isRows()) {
-            checkRows(aggregate, operands, reader);
-            return ofRows(aggregate);
+    /** Leading groups that are only broken down further are still a listing of them, which needs no probe. */
+    private Relation probed(Relation results, List<Binding> keys, @Nullable Variable support) {
+        Relation groups = results.inputs().getFirst();
+        if (!Probe.hasUntested(groups, Variant::isDoubt, _ -> false)) {
+            return results;
         }
-        if (!input.shape().isGroups() || !isSumOfTotals(aggregate, reader)) {
-            throw (input.shape().isGroups() ? Refusal.AGGREGATE_OF_GROUPS : Refusal.AGGREGATE_OF_SELECTION).error();
+        RowPath path = RowPath.of(input.relation(), scaling);
+        if (!dependsOnGrouping && !Probe.hasUntested(groups, Variant::isDoubt, part -> path.isListedBy(part, keys))) {
+            return results;
         }
-        scaling.noteSumOfTotals();
-        return ofEstimates(
-                aggregate, reader.read(aggregate.arguments().getFirst()).meaning());
-    }
-
-    static boolean isSumOfTotals(Aggregate aggregate, ScalarReader reader) {
-        Scalar filter = aggregate.filter();
-        return aggregate.name().equals("sum")
-                && !aggregate.distinct()
-                && reader.read(aggregate.arguments().getFirst()).meaning().kind() == Meaning.Kind.TOTAL
-                && (filter == null || !reader.read(filter).meaning().kind().isEstimate());
-    }
-
-    static void checkRows(Aggregate aggregate, Meaning operands, ScalarReader reader) {
-        if (operands.kind() == Meaning.Kind.POSITIONAL) {
-            throw Refusal.AGGREGATE_OF_SELECTION.error();
+        if (!Trees.outerVariables(results).isEmpty()) {
+            return new Filter(results, Variant.suspect(Constant.TRUE));
         }
-        if (operands.isPerGroup()) {
-            throw Refusal.AGGREGATE_OF_ESTIMATES.error();
-        }
-        if (reader.input().shape() == Shape.PADDED_ROWS
-                && !new Padding(reader).isSkippedBy(aggregate)
-                && !EXTREMES.contains(aggregate.name())) {
-            throw Refusal.AGGREGATE_OF_PADDING.error();
-        }
-    }
-
-    private ScalarReader.Read ofRows(Aggregate aggregate) {
-        String name = aggregate.name();
-        if (name.equals(SAMPLE_ROWS)) {
-            return new ScalarReader.Read(aggregates.add(Aggregates.countRows(aggregate.filter())), Meaning.STATISTIC);
-        }
-        if (name.equals("bit_xor")) {
-            throw Refusal.CHECKSUM.error();
-        }
-        if (aggregate.distinct() && !name.equals("count") && !EXTREMES.contains(name) && !LISTS.contains(name)) {
-            throw Refusal.AGGREGATE_OF_DISTINCT.error();
-        }
-        // Distinct keys are sampled like rows, however often a join repeats them.
-        boolean countsKeys =
-                aggregate.distinct() && name.equals("count") && input.key().followsFrom(aggregate.arguments());
-        var bounds = new BoundAggregates(scaling, input.relation(), aggregates);
-        if (aggregate.side() != Side.ESTIMATE) {
-            Scalar bound = countsKeys
-                    ? bounds.count(aggregate)
-                    : bounds.of(aggregate, input.key().isUnique());
-            return new ScalarReader.Read(bound, Meaning.STATISTIC);
-        }
-        if (aggregate.distinct() && name.equals("count") && !countsKeys) {
-            scaling.note(Caveat.DISTINCT);
-            return new ScalarReader.Read(
-                    bounds.distinct(aggregate), new Meaning(Meaning.Kind.STATISTIC, scaling.oneRow()));
-        }
-        if (TOTALS.contains(name)) {
-            return new ScalarReader.Read(
-                    scaling.scale(name, aggregates.add(aggregate)),
-                    new Meaning(Meaning.Kind.TOTAL, isCount(aggregate) ? scaling.oneRow() : null));
-        }
-        scaling.noteUnscaled(name);
-        boolean isExtreme = name.equals("min") || name.equals("max");
-        return new ScalarReader.Read(aggregates.add(aggregate), isExtreme ? Meaning.EXTREME : Meaning.STATISTIC);
-    }
-
-    static boolean isCount(Aggregate total) {
-        return total.name().equals("count")
-                || Thresholds.isIndicator(total.arguments().getFirst());
+        List<Variable> buckets = Binding.variables(keys);
+        Relation probed = GroupAggregates.probed(Probe.Test.STABLE_AGGREGATES, results, buckets, compared);
+        return probed.equals(results) && support != null
+                ? Probe.of(
+                                Probe.Test.STABLE_AGGREGATES,
+                                results,
+                                buckets,
+                                List.of(Variant.weighted(support)),
+                                List.of())
+                        .attached()
+                : probed;
     }
 }

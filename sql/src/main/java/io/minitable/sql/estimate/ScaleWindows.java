@@ -1,8 +1,13 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
@@ -20,7 +25,7 @@ import java.util.Set;
 
 /**
  * Scales a count or sum over a window of sampled rows, as an aggregation would be. Over groups, a window may rank them,
- * look at neighbours and add up totals, but not count or average them all, since rare groups are missing.
+ * look at neighbours and add up totals. If it counts or averages them all, it gets a {@link Probe}.
  *
  * <pre>
  * Windowing[w = count(*) OVER ()](sample)  →  Project[…, w = n × 100](Windowing[n = count(*) OVER ()](sample))
@@ -29,21 +34,30 @@ import java.util.Set;
 record ScaleWindows(Scaling scaling, ScalarReader reader) {
     private static final Set<String> POSITIONAL =
             Set.of("row_number", "rank", "dense_rank", "lag", "lead", "first_value", "last_value", "nth_value");
+    private static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
+    private static final int LAST_RANK = 1_000_000_000;
     private static final Set<String> RELATIVE = Set.of("ntile", "percent_rank", "cume_dist");
 
     Lineage apply(Windowing windowing) {
         Lineage input = reader.input();
+        List<Window> written = windowing.windows().stream()
+                .map(binding -> (Window) binding.value())
+                .toList();
         List<Binding> windows = new ArrayList<>();
         List<Binding> columns = new ArrayList<>(Binding.passThrough(input.ownColumns()));
         Map<Variable, Meaning> meanings = new HashMap<>();
         for (Binding binding : windowing.windows()) {
             ScalarReader.Read read = reader.read(binding.value());
-            Window window = (Window) read.scalar();
-            Binding computed = scaling.variables().bind("window", plain(window));
+            Window window = (Window) binding.value();
+            Binding computed = scaling.variables().bind("window", plain((Window) read.scalar()));
             ScalarReader.Read result = estimate(window, read.meaning(), computed.variable());
             boolean isUnbounded = window.function().side() != Side.ESTIMATE
-                    && result.meaning().kind() != Meaning.Kind.EXACT;
+                    && result.meaning().kind() != Meaning.Kind.EXACT
+                    && !scaling.rate().isWhole();
             windows.add(computed);
+            if (isOverAllRows(window)) {
+                scaling.noteUniform(binding.variable());
+            }
             columns.add(
                     new Binding(binding.variable(), isUnbounded ? new Constant(null, window.type()) : result.scalar()));
             meanings.put(
@@ -54,8 +68,91 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         }
         columns.addAll(Binding.passThrough(
                 Optional.ofNullable(input.support()).stream().toList()));
-        return input.with(new Project(new Windowing(input.relation(), windows), columns))
-                .withMeanings(meanings);
+        Relation rows = new Project(withPartitionsDoubted(new Windowing(doubted(written), windows), written), columns);
+        for (Binding binding : windowing.windows()) {
+            rows = probed(rows, binding.variable(), (Window) binding.value());
+        }
+        return input.with(rows).withMeanings(meanings);
+    }
+
+    /** Whether it aggregates the estimates of all the groups of a partition, or of all up to here. */
+    private boolean summarizesGroups(Window window) {
+        Lineage input = reader.input();
+        Aggregate function = window.function();
+        return (input.shape().isGroups() || reader.read(function).meaning().isPerGroup())
+                && !input.key().isUniqueOn(window.partition())
+                && !POSITIONAL.contains(function.name())
+                && !isMoving(window, Shape.GROUPS)
+                && !new GroupAggregates(reader).carriesLabel(function);
+    }
+
+    private Relation doubted(List<Window> windows) {
+        Lineage input = reader.input();
+        if (input.shape().isGroups()
+                && windows.stream()
+                        .anyMatch(window -> RELATIVE.contains(window.function().name()))) {
+            return ThinGroups.picked(input, Probe.Test.FILLED).relation();
+        }
+        if (windows.stream()
+                .noneMatch(window ->
+                        summarizesGroups(window) && new GroupAggregates(reader).dependsOnGrouping(window.function()))) {
+            return input.relation();
+        }
+        scaling.note(Caveat.RARE_GROUPS);
+        return ThinGroups.doubtedForEachRow(
+                (input.shape().isGroups() ? ThinGroups.doubted(input) : input).relation(), scaling);
+    }
+
+    /** The partitions of sampled rows are groups, and rows are matched with them as in a join. */
+    private Relation withPartitionsDoubted(Windowing windowing, List<Window> written) {
+        Relation rows = windowing;
+        for (int i = 0; i < written.size(); i++) {
+            Window window = (Window) windowing.windows().get(i).value();
+            if (aggregatesPartition(written.get(i)) && !window.partition().isEmpty()) {
+                Binding size = scaling.variables()
+                        .bind("support", new Window(Aggregates.countRows(null), window.partition(), List.of(), null));
+                Relation sized = new Windowing(rows, List.of(size));
+                rows = ThinGroups.doubted(
+                        ThinGroups.filled(Probe.Test.FILLED_IF_TESTED, sized, size.variable(), Scalars.integer(1)),
+                        size.variable());
+            }
+        }
+        return rows;
+    }
+
+    private boolean aggregatesPartition(Window window) {
+        Lineage input = reader.input();
+        return input.shape() == Shape.ROWS && !input.key().followsFrom(window.partition()) && aggregatesAll(window);
+    }
+
+    private static boolean isOverAllRows(Window window) {
+        return window.partition().isEmpty() && aggregatesAll(window);
+    }
+
+    private static boolean aggregatesAll(Window window) {
+        return window.order().isEmpty()
+                && window.frame() == null
+                && !POSITIONAL.contains(window.function().name())
+                && !RELATIVE.contains(window.function().name());
+    }
+
+    /** A running total has no one value to compare, and is read as a listing of the groups that it adds up. */
+    private Relation probed(Relation rows, Variable result, Window window) {
+        boolean isSum = new GroupAggregates(reader).isSumOfTotals(window.function());
+        if (!summarizesGroups(window)
+                || (isSum && !window.order().isEmpty())
+                || RELATIVE.contains(window.function().name())
+                || !Probe.hasUntested(isSum ? reader.input().relation() : rows, Variant::isDoubt, _ -> false)) {
+            return rows;
+        }
+        if (!Trees.outerVariables(rows).isEmpty()) {
+            return new Filter(rows, Variant.suspect(Constant.TRUE));
+        }
+        List<Scalar> partition = window.partition().stream()
+                .filter(key -> Trees.isMovable(key)
+                        && !reader.read(key).meaning().kind().isEstimate())
+                .toList();
+        return GroupAggregates.probed(Probe.Test.STABLE_VALUES, rows, partition, Map.of(result, false));
     }
 
     private static Window plain(Window window) {
@@ -73,68 +170,72 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         Lineage input = reader.input();
         if (input.shape() == Shape.COMPLETE
                 || (input.shape() == Shape.ROWS && input.key().followsFrom(window.partition()))) {
-            if (operands.isPerGroup() && summarizesEstimates(window)) {
-                throw Refusal.AGGREGATE_OF_ESTIMATES.error();
-            }
             return new ScalarReader.Read(computed, operands.kind().isEstimate() ? Meaning.STATISTIC : Meaning.EXACT);
         }
         Aggregate function = window.function();
         if (POSITIONAL.contains(function.name()) || isMoving(window, input.shape())) {
             notePosition(function.name(), input.shape());
-            if (input.shape().isGroups() && ranksFromTheTop(window)) {
-                return new ScalarReader.Read(computed, Meaning.of(Meaning.Kind.RANK));
-            }
-            return new ScalarReader.Read(
-                    computed, input.shape().isGroups() ? Meaning.STATISTIC : Meaning.of(Meaning.Kind.POSITIONAL));
+            return input.shape().isGroups()
+                    ? placeOfGroup(window, computed)
+                    : new ScalarReader.Read(computed, Meaning.of(Meaning.Kind.POSITIONAL));
+        }
+        if (function.name().equals("bit_xor")) {
+            throw Refusal.CHECKSUM.error();
         }
         if (!input.shape().isRows()) {
-            if (!input.shape().isGroups() || !ScaleAggregates.isSumOfTotals(function, reader)) {
-                throw (input.shape().isGroups() ? Refusal.AGGREGATE_OF_GROUPS : Refusal.AGGREGATE_OF_SELECTION).error();
+            if (!input.shape().isGroups()) {
+                throw Refusal.AGGREGATE_OF_SELECTION.error();
             }
-            scaling.noteSumOfTotals();
-            return new ScalarReader.Read(computed, Meaning.STATISTIC);
+            var ofGroups = new GroupAggregates(reader);
+            if (ofGroups.isSumOfTotals(function)) {
+                scaling.noteSumOfTotals();
+            }
+            return new ScalarReader.Read(
+                    computed, ofGroups.carriesLabel(function) ? Meaning.of(Kind.ORDINAL) : Meaning.STATISTIC);
         }
         if (RELATIVE.contains(function.name())) {
             // Shares of the rows are the same in a sample, so its deciles stand for the source's.
             return new ScalarReader.Read(computed, Meaning.STATISTIC);
         }
-        ScaleAggregates.checkRows(function, operands, reader);
+        RowAggregates.check(function, reader);
+        boolean isPlain = aggregatesPartition(window) && !Set.of("min", "max").contains(function.name());
+        Kind kind = isPlain ? Kind.STATISTIC : Kind.POSITIONAL;
         if (!ScaleAggregates.TOTALS.contains(function.name())) {
             scaling.noteUnscaled(function.name());
-            return new ScalarReader.Read(computed, Meaning.of(Meaning.Kind.POSITIONAL));
+            return new ScalarReader.Read(computed, Meaning.of(kind));
         }
         return new ScalarReader.Read(
                 scaling.scale(function.name(), computed),
-                new Meaning(
-                        Meaning.Kind.POSITIONAL, ScaleAggregates.isCount(function) ? scaling.oneRow() : null, true));
+                new Meaning(kind, RowAggregates.isCount(function) ? scaling.oneRow() : null));
     }
 
-    private boolean ranksFromTheTop(Window window) {
-        return Set.of("row_number", "rank").contains(window.function().name())
-                && !window.order().isEmpty()
+    /** A variant that doubts thin groups ranks them last. */
+    private ScalarReader.Read placeOfGroup(Window window, Variable computed) {
+        if (!RANKS.contains(window.function().name())) {
+            return new ScalarReader.Read(computed, Meaning.STATISTIC);
+        }
+        Variable support = reader.input().support();
+        boolean isFromTheTop = !window.order().isEmpty()
                 && window.order().getFirst().descending()
-                && reader.read(window.order().getFirst().value()).meaning().kind() == Meaning.Kind.TOTAL;
+                && reader.read(window.order().getFirst().value()).meaning().kind() == Kind.TOTAL;
+        return support == null || !isFromTheTop
+                ? new ScalarReader.Read(computed, Meaning.of(Kind.ORDINAL))
+                : new ScalarReader.Read(
+                        Variant.unlessThin(computed, ThinGroups.isThin(support), Scalars.integer(LAST_RANK)),
+                        Meaning.of(Kind.RANK));
     }
 
     private void notePosition(String function, Shape shape) {
         boolean isNeighbour = function.equals("lag") || function.equals("lead");
         if (shape.isRows() && isNeighbour) {
             throw Refusal.NEIGHBOUR.error();
+        } else if (!shape.isGroups() && function.equals("nth_value")) {
+            throw Refusal.POSITION.error();
         } else if (!shape.isGroups()) {
             scaling.note(Caveat.POSITIONS);
         } else if (isNeighbour) {
             scaling.note(Caveat.NEIGHBOURS);
         }
-    }
-
-    /** Whether it does more with the estimates for each group than a window over groups may. */
-    private boolean summarizesEstimates(Window window) {
-        Aggregate function = window.function();
-        return reader.read(function).meaning().isPerGroup()
-                && !reader.input().key().isUniqueOn(window.partition())
-                && !POSITIONAL.contains(function.name())
-                && !isMoving(window, Shape.GROUPS)
-                && !ScaleAggregates.isSumOfTotals(function, reader);
     }
 
     /** Whether the frame is a stretch of neighbours. A range of values over sampled rows is not: it is thinned out. */

@@ -2,14 +2,23 @@ package io.minitable.sql.estimate;
 
 import io.minitable.core.Rate;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The weight of a sampled row in one query, and a record of what was estimated with it. */
@@ -21,6 +30,10 @@ final class Scaling {
     private final Inquiry inquiry;
     private final Set<String> steps = new LinkedHashSet<>();
     private final Set<Caveat> caveats = EnumSet.noneOf(Caveat.class);
+    private final IdentityHashMap<Relation, Lineage> lineages = new IdentityHashMap<>();
+    private final Set<Variable> supports = new HashSet<>();
+    private final Set<Scan> lookups = new HashSet<>();
+    private final Set<Variable> uniform = new HashSet<>();
     private boolean addsTotals;
 
     /** Totals are left as floating-point numbers, whatever their type, unless this {@code rounds}. */
@@ -42,7 +55,7 @@ final class Scaling {
     }
 
     Scalar fraction() {
-        return Numbers.real(rate.fraction().doubleValue());
+        return Variant.share(Numbers.real(rate.fraction().doubleValue()));
     }
 
     Meaning.OneRow oneRow() {
@@ -52,8 +65,71 @@ final class Scaling {
     /** The Horvitz–Thompson estimate of a total, given the sample's. */
     Scalar scale(String name, Scalar total) {
         steps.add(name + " is multiplied by " + weight.toPlainString());
+        if (rate.isWhole()) {
+            return Variant.weighted(total);
+        }
         Scalar product = Numbers.scaled(total, weight);
-        return rounds ? Numbers.stored(product, total.type()) : product;
+        return Variant.weighted(rounds ? Numbers.stored(product, total.type()) : product);
+    }
+
+    /** A truth that fails the query when it is computed, unless it is the one that a sampled row can prove. */
+    Scalar witnessed(Scalar truth, boolean provable) {
+        Scalar isProved = new Scalar.Raw("{0} IS " + provable, List.of(truth), SqlType.BOOLEAN);
+        return rate.isWhole() ? truth : provided(isProved, new Constant(provable, SqlType.BOOLEAN));
+    }
+
+    /** A value that fails the query when it is computed, unless a sampled row has proved it. */
+    Scalar provided(Scalar isProved, Scalar value) {
+        String template = "CASE WHEN {0} THEN {1} ELSE error(" + Refusal.NO_WITNESS.raised() + ") END";
+        return rate.isWhole() ? value : new Scalar.Raw(template, List.of(isProved, value), value.type());
+    }
+
+    /** The value of a subquery that must have found a sampled row. */
+    Scalar found(Scalar value) {
+        String template = "coalesce({0}, error(" + Refusal.NO_WITNESS.raised() + "))";
+        return rate.isWhole() ? value : new Scalar.Raw(template, List.of(value), value.type());
+    }
+
+    Lineage remember(Lineage lineage) {
+        lineages.put(lineage.relation(), lineage);
+        return lineage;
+    }
+
+    /** What was last found out about this very relation. */
+    Optional<Lineage> lineageOf(Relation relation) {
+        return Optional.ofNullable(lineages.get(relation));
+    }
+
+    void noteSupport(Variable rowCount) {
+        supports.add(rowCount);
+    }
+
+    /** Whether the column of an aggregation is the number of its sampled rows. */
+    boolean isSupport(Variable column) {
+        return supports.contains(column);
+    }
+
+    void noteUniform(Variable column) {
+        uniform.add(column);
+    }
+
+    /** What is the same for all the rows of a lateral subquery still differs between its runs. */
+    void noteVarying(List<Variable> columns) {
+        columns.forEach(uniform::remove);
+    }
+
+    /** Whether all the rows or groups have the same value, such as a constant or a grand total. */
+    boolean isUniform(Scalar value) {
+        return uniform.containsAll(Trees.variables(value));
+    }
+
+    void noteLookup(Scan scan) {
+        lookups.add(scan);
+    }
+
+    /** Whether the scan is for keys that are all sampled, and so is the same in every part of the sample. */
+    boolean isLookup(Scan scan) {
+        return lookups.contains(scan);
     }
 
     private boolean isWeightWhole() {

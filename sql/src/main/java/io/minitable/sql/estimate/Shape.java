@@ -10,9 +10,9 @@ enum Shape {
     PADDED_ROWS,
     /** Groups with estimates. Rare groups are missing. */
     GROUPS,
-    /** The first few groups by some estimate, which a sample finds well. */
+    /** The largest groups, by rank or above some size, which a sample finds well. */
     LEADING_GROUPS,
-    /** Rows that can be listed, but stand for an unknown number: distinct values, a limit, a mix of the above. */
+    /** Rows that can be listed, but stand for an unknown number: a limit, a position, a mix of the above. */
     SELECTION;
 
     boolean isRows() {

@@ -1,7 +1,5 @@
 package io.minitable.sql.estimate;
 
-import io.minitable.core.MinitableException;
-import io.minitable.engine.Sql;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
@@ -67,6 +65,7 @@ final class Thresholds {
         Meaning.OneRow count = operands.get(countSide).meaning().oneRow();
         ScalarReader.Read limit = operands.get(1 - countSide);
         if (count == null
+                || count.onSource() == count.onSample()
                 || limit.scalar() instanceof Constant
                 || limit.meaning().kind().isEstimate()) {
             return scalar;
@@ -78,9 +77,9 @@ final class Thresholds {
                         .formatted(
                                 passes.apply(" {1} "),
                                 passes.apply(" {2} "),
-                                message(Refusal.THRESHOLD),
+                                Refusal.THRESHOLD.raised(),
                                 passes.apply(" {3} "),
-                                message(Refusal.ZERO_COUNT));
+                                Refusal.ZERO_COUNT.raised());
         List<Scalar> arguments = new ArrayList<>(call.arguments());
         arguments.set(
                 1 - countSide,
@@ -93,11 +92,6 @@ final class Thresholds {
                                 Numbers.real(count.whenAbsent())),
                         limit.scalar().type()));
         return new Call(call.name(), arguments, call.type());
-    }
-
-    private static String message(Refusal refusal) {
-        MinitableException error = refusal.error();
-        return Sql.text("0A000: " + error.getMessage() + ". " + error.hint());
     }
 
     /** Whether a sum of this is a count by another name, as with {@code CASE WHEN … THEN 1 ELSE 0 END}. */
@@ -115,10 +109,18 @@ final class Thresholds {
         };
     }
 
+    /** A scaled count skips most numbers, so it cannot be found equal to one. Tests for zero are judged elsewhere. */
     private static void check(Meaning.OneRow count, String operator, double limit) {
-        if (passes(count.onSource(), operator, limit) != passes(count.onSample(), operator, limit)) {
+        if (splitsOneRow(count, operator, limit)) {
             throw Refusal.THRESHOLD.error();
         }
+        if (operator.equals("=") && limit != count.whenAbsent()) {
+            throw Refusal.EQUALITY.error();
+        }
+    }
+
+    static boolean splitsOneRow(Meaning.OneRow count, String operator, double limit) {
+        return passes(count.onSource(), operator, limit) != passes(count.onSample(), operator, limit);
     }
 
     /** Whether the comparison comes out as {@code outcome} for no rows, but not for one. */

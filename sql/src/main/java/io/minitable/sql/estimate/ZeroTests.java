@@ -5,8 +5,12 @@ import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,41 @@ record ZeroTests(ScalarReader reader) {
         };
     }
 
+    /**
+     * A column that shows whether some row exists, as a truth or as a choice between constants, must have found the row.
+     *
+     * @param rewritten the same column with its operands rewritten
+     */
+    Scalar witnessed(Scalar column, Scalar rewritten) {
+        if (column instanceof Cast cast && rewritten instanceof Cast other) {
+            return new Cast(witnessed(cast.value(), other.value()), other.type());
+        }
+        if (column instanceof Call call && call.name().equals("case") && rewritten instanceof Call other) {
+            List<Scalar> parts = new ArrayList<>(other.arguments());
+            if (parts.size() == 3 && parts.subList(1, 3).stream().allMatch(Constant.class::isInstance)) {
+                if (claimsAbsence(call.arguments().getFirst(), true)) {
+                    throw Refusal.ZERO_COUNT.error();
+                }
+                parts.set(0, witnessed(call.arguments().getFirst(), parts.getFirst()));
+            }
+            return new Call(other.name(), parts, other.type());
+        }
+        Scaling scaling = reader.nested().scaling();
+        if (column instanceof Call call && comparesWithZero(call, false)) {
+            return scaling.witnessed(rewritten, true);
+        }
+        // A test of the whole table's maximum or minimum asks whether some row lies beyond the bar.
+        return Conditions.comparison(column)
+                .filter(test -> reader.input().shape() == Shape.COMPLETE
+                        && !Set.of("=", "<>").contains(test.operator()))
+                .flatMap(test -> Optional.of(
+                                reader.read(test.operand()).meaning().kind())
+                        .filter(Meaning.Kind::isExtreme)
+                        .map(kind -> scaling.witnessed(
+                                rewritten, test.operator().startsWith(kind == Meaning.Kind.MAXIMUM ? ">" : "<"))))
+                .orElse(rewritten);
+    }
+
     /** A branch whose result is a number or NULL fills a gap, as {@code coalesce} would. A text or a truth makes a claim. */
     private boolean labelsAbsence(List<Scalar> parts) {
         return !Numbers.isNumber(parts.getLast().type())
@@ -52,10 +91,17 @@ record ZeroTests(ScalarReader reader) {
         if (outcome == call.name().equals("=")
                 && call.arguments().stream().noneMatch(Constant.class::isInstance)
                 && call.arguments().stream()
-                        .anyMatch(operand -> reader.read(operand).meaning().kind() == Meaning.Kind.TOTAL)) {
+                        .anyMatch(operand -> reader.read(operand).meaning().kind() == Meaning.Kind.TOTAL)
+                && call.arguments().stream().noneMatch(this::isStatisticOfGroups)) {
             throw Refusal.EQUALITY.error();
         }
         return comparesWithZero(call, outcome);
+    }
+
+    /** Such as the largest of their totals, which picks a group by its rank. */
+    private boolean isStatisticOfGroups(Scalar value) {
+        Meaning meaning = reader.read(value).meaning();
+        return !(value instanceof Call) && meaning.kind() == Meaning.Kind.STATISTIC && meaning.oneRow() == null;
     }
 
     private boolean comparesWithZero(Call call, boolean outcome) {

@@ -37,7 +37,8 @@ final class Answer implements QueryResult {
 
     Answer(Execution execution, Relation finalQuery, PreparedQuery query, Cancellation cancellation) {
         this.execution = execution;
-        this.rows = execution.start(finalQuery);
+        Probes.run(finalQuery, query, execution);
+        this.rows = execution.start(PreparedQuery.unprobed(finalQuery));
         this.query = query;
         this.cancellation = cancellation;
         notices.addAll(query.digitNotices());
@@ -63,7 +64,9 @@ final class Answer implements QueryResult {
                 && supports().sum() < FEW_AT_EXTREME) {
             throw Refusal.AT_EXTREME.error();
         }
-        noteWeakRows();
+        if (!query.isExact()) {
+            noteWeakRows();
+        }
         caveats.forEach(caveat -> notices.add(new Notice(false, caveat.notice())));
         return freshness;
     }

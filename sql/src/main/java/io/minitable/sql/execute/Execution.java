@@ -9,6 +9,7 @@ import io.minitable.engine.ResultCursor;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.plan.Read;
@@ -58,6 +59,9 @@ final class Execution implements AutoCloseable {
 
     /** Starts the final query over the feeds. Its values are still in the engine's forms. */
     Rows start(Relation finalQuery) {
+        if (session != null) {
+            return query(finalQuery);
+        }
         if (DirectQuery.canRun(finalQuery)
                 && (!DirectQuery.holdsRows(finalQuery)
                         || readAhead(MAX_DIRECT_ROWS).isPresent())) {
@@ -67,12 +71,20 @@ final class Execution implements AutoCloseable {
         if (row.isPresent()) {
             return inEngine(() -> LoneRowQuery.run(finalQuery, row.get(), engine.plans(), cancellation));
         }
-        EngineSession opened = engine.session();
+        return query(finalQuery);
+    }
+
+    /** Runs a query in the engine, which ends any earlier one. The feeds are loaded once, for them all. */
+    Rows query(Relation query) {
+        boolean isLoaded = session != null;
+        EngineSession opened = session == null ? engine.session() : session;
         session = opened;
         Runnable interrupter = opened::cancel;
         ResultCursor cursor = cancellation.interruptibly(interrupter, () -> {
-            feeds.forEach((name, feed) -> load(opened, name, feed));
-            return inEngine(() -> opened.query(DuckDbSql.query(finalQuery)));
+            if (!isLoaded) {
+                feeds.forEach((name, feed) -> load(opened, name, feed));
+            }
+            return inEngine(() -> opened.query(DuckDbSql.query(query)));
         });
         return () -> cancellation.<@Nullable Object @Nullable []>interruptibly(
                 interrupter, () -> this.<@Nullable Object @Nullable []>inEngine(cursor::next));
@@ -83,7 +95,7 @@ final class Execution implements AutoCloseable {
             return work.get();
         } catch (MinitableException failure) {
             foundNoRoom = failure.is(SqlState.OUT_OF_MEMORY) || failure.is(SqlState.DISK_FULL);
-            throw failure;
+            throw Refusal.restored(failure);
         }
     }
 

@@ -7,6 +7,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
@@ -40,12 +41,15 @@ final class Explanation {
             explanation.work(survey.query());
         }
         plan.reads().forEach(explanation::add);
+        Probe.allIn(plan.finalQuery()).forEach(probe -> explanation.lines.add("Check: " + probe.description()));
         explanation.lines.add(
                 DirectQuery.canRun(plan.finalQuery())
                                 && plan.finalQuery().scalars().stream().allMatch(Variable.class::isInstance)
                                 && !DirectQuery.holdsRows(plan.finalQuery())
                         ? "Gateway: passes the rows on"
-                        : "Gateway: " + DuckDbSql.query(PreparedQuery.withAge(plan.finalQuery(), null)));
+                        : "Gateway: "
+                                + DuckDbSql.query(
+                                        PreparedQuery.withAge(PreparedQuery.unprobed(plan.finalQuery()), null)));
         return explanation.lines;
     }
 

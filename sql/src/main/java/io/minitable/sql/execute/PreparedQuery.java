@@ -6,9 +6,12 @@ import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.rewrite.CheckFloatSums;
+import io.minitable.sql.rewrite.MergeProjections;
 import io.minitable.sql.rewrite.PushFiltersDown;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -49,7 +52,7 @@ record PreparedQuery(
                 relation,
                 query.variables(),
                 rate,
-                scan -> !rate.isWhole() && origins.byScan().get(scan) instanceof Origin.Sample,
+                scan -> scan.samplePercent() == null && origins.byScan().get(scan) instanceof Origin.Sample,
                 findings);
         Relation checked = new CheckFloatSums(query.variables(), expectsInfinities).apply(estimates.relation());
         return new PreparedQuery(
@@ -87,7 +90,25 @@ record PreparedQuery(
 
     /** The plan for these shards, at this watermark. */
     Plan plan(Plan.Sharding sharding, @Nullable Long watermark) {
-        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, origins::of, sharding);
+        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, this::originOf, sharding);
+    }
+
+    private Origin originOf(Scan scan) {
+        return origins.of(scan) instanceof Origin.Sample sample
+                        && estimates.splitScans().contains(scan)
+                ? new Origin.Sample(sample.rate(), Probe.PARTS)
+                : origins.of(scan);
+    }
+
+    /** The final query without its probes, as the client is answered. */
+    static Relation unprobed(Relation finalQuery) {
+        Relation whole = Variant.WHOLE.apply(finalQuery);
+        return whole.equals(finalQuery) ? finalQuery : MergeProjections.apply(whole);
+    }
+
+    /** Whether every sample that it reads has all the rows, so that no probe can find fault with the answer. */
+    boolean isExact() {
+        return origins.rates().values().stream().allMatch(Rate::isWhole);
     }
 
     /** The plan's final query, given what is known of the answer's age once the rows have been read. */

@@ -10,6 +10,14 @@ public sealed interface Origin {
     /** The tablets of a table that has no sample, in a query on samples. It is read whole, and must be small. */
     record SmallTable() implements Origin {}
 
-    /** The shards of a sample. */
-    record Sample(Rate rate) implements Origin {}
+    /**
+     * The shards of a sample.
+     *
+     * @param parts into how many hash parts each read is split, so that the gateway can leave some out; a power of two
+     */
+    record Sample(Rate rate, int parts) implements Origin {
+        public Sample(Rate rate) {
+            this(rate, 1);
+        }
+    }
 }

@@ -2,16 +2,19 @@ package io.minitable.sql.plan;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.Leaders;
 import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
@@ -20,6 +23,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -111,14 +115,14 @@ final class Reads {
     }
 
     /** Runs the pipeline beside the rows. */
-    Relation.Raw listing(Pipeline pipeline, List<Variable> outputs, Read.Enough enough) {
+    Relation listing(Pipeline pipeline, List<Variable> outputs, Read.Enough enough) {
         var query = PartialQuery.newBuilder();
         outputs.forEach(output -> query.addOutputs(pipeline.sql(pipeline.inline(output))));
         return partial(pipeline, query, outputs, enough);
     }
 
     /** Runs the pipeline and a partial aggregation beside the rows. The result has the keys, then the aggregates. */
-    Relation.Raw aggregation(Pipeline pipeline, List<Binding> keys, List<Binding> aggregates) {
+    Relation aggregation(Pipeline pipeline, List<Binding> keys, List<Binding> aggregates) {
         var query = PartialQuery.newBuilder().setAggregated(true);
         keys.forEach(key -> query.addOutputs(pipeline.sql(pipeline.inline(key.value()))));
         for (Binding binding : aggregates) {
@@ -135,7 +139,21 @@ final class Reads {
         return partial(pipeline, query, columns, Read.Enough.ALL);
     }
 
-    private Relation.Raw partial(
+    /** A read in hash parts is hidden behind the filter that picks some, so nothing more is pushed into it. */
+    private Relation partial(
+            Pipeline pipeline, PartialQuery.Builder query, List<Variable> columns, Read.Enough enough) {
+        if (!(origins.apply(pipeline.scan()) instanceof Origin.Sample sample) || sample.parts() == 1) {
+            return whole(pipeline, query, columns, enough);
+        }
+        Variable part = variables.create("part", SqlType.BIGINT);
+        List<Variable> withPart = new ArrayList<>(columns);
+        withPart.add(query.getOutputsCount(), part);
+        query.addOutputs(PartialSql.hashPart(sample.parts()));
+        Relation kept = new Filter(whole(pipeline, query, withPart, Read.Enough.ALL), Variant.includes(part));
+        return columns.isEmpty() ? kept : new Project(kept, Binding.passThrough(columns));
+    }
+
+    private Relation.Raw whole(
             Pipeline pipeline, PartialQuery.Builder query, List<Variable> columns, Read.Enough enough) {
         Rate rate = origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.rate() : null;
         boolean readsOnlyRanges = rate == null && pipeline.keys().ranges().size() <= MAX_TABLET_RANGES;
@@ -157,8 +175,11 @@ final class Reads {
     }
 
     /** Has the servers apply further operators to the result of a partial read, before they send it. */
-    Relation.Raw finish(Relation.Raw result, UnaryOperator<Relation> operators) {
-        Read.Partial read = partialOf(result).orElseThrow();
+    Relation finish(Relation result, UnaryOperator<Relation> operators) {
+        Read.Partial read = partialOf(result).orElse(null);
+        if (read == null) {
+            return operators.apply(result);
+        }
         String earlier = read.query().getFinish();
         Relation finished =
                 operators.apply(new Relation.Raw(earlier.isEmpty() ? PARTIAL : "(" + earlier + ")", result.columns()));

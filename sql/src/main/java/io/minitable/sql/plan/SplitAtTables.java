@@ -102,7 +102,7 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
         if (reads.hasFewRows(pipeline)) {
             return reads.rows(pipeline, outputs, Long.MAX_VALUE);
         }
-        Relation.Raw rows = reads.listing(pipeline, outputs, new Read.Enough(limit, Read.Enough.Which.ANY));
+        Relation rows = reads.listing(pipeline, outputs, new Read.Enough(limit, Read.Enough.Which.ANY));
         return limit == Long.MAX_VALUE ? rows : reads.finish(rows, partial -> new Limit(partial, limit, 0));
     }
 
@@ -126,7 +126,7 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
         }
         Set<Variable> withKeys = Trees.variables(sort.scalars());
         withKeys.addAll(needed);
-        Relation.Raw rows = reads.listing(pipeline, used(sort, withKeys), enough(pipeline, sort, count));
+        Relation rows = reads.listing(pipeline, used(sort, withKeys), enough(pipeline, sort, count));
         return Optional.of(new Sort(
                 reads.finish(rows, partial -> new Limit(new Sort(partial, sort.keys()), count, 0)), sort.keys()));
     }
@@ -191,13 +191,13 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
         List<Binding> results = aggregation.aggregates().stream()
                 .map(binding -> new Binding(binding.variable(), split.merged(binding.value())))
                 .toList();
-        Relation.Raw partial =
+        Relation partial =
                 reads.aggregation(input, split.partialKeys(), split.partials().bindings());
         aggregation.keys().stream()
                 .flatMap(key -> Stream.ofNullable(narrowings.get(key.variable())))
                 .forEach(narrowing -> reads.narrow(partial, narrowing));
         if (aggregation.groupingSets().isEmpty()
-                && reads.partialOf(partial).orElseThrow().isOneShard()
+                && reads.partialOf(partial).filter(Read.Partial::isOneShard).isPresent()
                 && aggregation.aggregates().stream()
                         .noneMatch(binding -> SplitAggregates.isGrouping(binding.value()))) {
             return Optional.of(split.overOnePart(partial, results));

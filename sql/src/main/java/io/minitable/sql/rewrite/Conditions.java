@@ -27,6 +27,11 @@ public final class Conditions {
         return conjuncts.isEmpty() ? input : new Filter(input, Scalars.and(conjuncts));
     }
 
+    /** The comparison that holds with the operands swapped, if the operator is a comparison. */
+    public static Optional<String> mirrored(String operator) {
+        return Optional.ofNullable(MIRRORED.get(operator));
+    }
+
     public static Optional<Comparison> comparison(Scalar condition) {
         if (!(condition instanceof Call(String operator, List<Scalar> operands, SqlType _))) {
             return Optional.empty();

@@ -179,7 +179,6 @@ class EstimatesTest extends OnCrawlTables {
     static Stream<String> misleading() {
         return """
                 SELECT avg(n) FROM (SELECT count(*) n FROM docs GROUP BY host) t
-                SELECT max(n) FROM (SELECT count(*) n FROM docs GROUP BY host) t
                 SELECT sum(n * n) FROM (SELECT count(*) n FROM docs GROUP BY host) t
                 SELECT sum(n + 1) FROM (SELECT count(*) n FROM docs GROUP BY host) t
                 SELECT sum(a) FROM (SELECT avg(bytes) a FROM docs GROUP BY host) t
@@ -231,17 +230,7 @@ class EstimatesTest extends OnCrawlTables {
                 SELECT code FROM langs LEFT JOIN docs ON lang = code WHERE ok IS NOT TRUE
                 SELECT site, at, sum(hits) FROM events GROUP BY ROLLUP (site, at)
                 SELECT count(*) FROM (SELECT url FROM docs UNION ALL SELECT url FROM ranks) u WHERE url = 'h1/7'
-                SELECT max((SELECT count(*) FROM docs WHERE lang = code)) FROM langs
-                SELECT avg(n + 1) FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t
-                SELECT sum(n * n) FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t
                 SELECT n, count(*) FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t GROUP BY n
-                SELECT code, max(n) OVER () FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t
-                SELECT max(s) FROM (SELECT sum(n) s FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t GROUP BY family) f
-                SELECT max(s) FROM (SELECT sum(n) OVER (PARTITION BY family) s FROM (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t) f
-                SELECT max(n) FROM docs JOIN (SELECT code, family, (SELECT count(*) FROM docs WHERE lang = code) n FROM langs) t ON lang = code
-                SELECT min(b) FROM langs, LATERAL (SELECT count(*) n, sum(bytes) b FROM docs WHERE lang = code) c
-                SELECT max(m) FROM langs, LATERAL (SELECT count(*) n, sum(bytes) b FROM docs WHERE lang = code) c, LATERAL (SELECT n * 2 m) doubled
-                SELECT max((SELECT n FROM (SELECT lang, count(*) n FROM docs GROUP BY 1) g WHERE lang = code)) FROM langs
                 SELECT max((SELECT count(*) OVER () FROM docs WHERE lang = code LIMIT 1)) FROM langs
                 SELECT count(*) FROM langs WHERE (SELECT count(*) FROM docs WHERE lang = code) > 0
                 SELECT max(n) FROM (SELECT url, count(*) OVER (PARTITION BY host) n FROM docs) w
@@ -277,8 +266,8 @@ class EstimatesTest extends OnCrawlTables {
                 .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
     }
 
-    private static void assertRefused(String sql) {
-        assertThatThrownBy(() -> tables.run(sql, "10%", 2))
+    static void assertRefused(String sql) {
+        assertThatThrownBy(() -> tables.run(sql, "10%", 2), sql.replace("%", "%%"))
                 .isInstanceOfSatisfying(MinitableException.class, refusal -> {
                     assertThat(refusal.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
                     assertThat(refusal.hint()).contains("minitable.sample");

@@ -232,18 +232,25 @@ final class LocalTables implements AutoCloseable {
     }
 
     private Feed partial(Read.Partial read, int parts) {
-        List<@Nullable Object[]> rows = rows(read.table(), read.ranges(), read.rate());
+        List<@Nullable Object[]> rows = entries(read.table(), read.ranges(), read.rate())
+                .<@Nullable Object[]>map(
+                        row -> Trees.append(row.getValue(), row.getKey().hash()).toArray())
+                .toList();
         String columns = IntStream.range(0, read.table().schema().columns().size())
                 .mapToObj(i -> "c" + i + ", ")
                 .collect(joining());
-        String groups =
-                leastNeeded(read.query(), PartialSql.select(read.query(), "part AS t(" + columns + "_commit_ts)"));
+        String groups = leastNeeded(
+                read.query(), PartialSql.select(read.query(), "part AS t(" + columns + "_commit_ts, _hash)"));
         Queue<Feed.Chunk> chunks = new ArrayDeque<>();
         for (int part = 0; part < parts; part++) {
             try (EngineSession session = engine.session()) {
                 session.load(
                         "part",
-                        types(read.table()).stream().map(DuckDbSql::type).toList(),
+                        Trees.append(
+                                types(read.table()).stream()
+                                        .map(DuckDbSql::type)
+                                        .toList(),
+                                "BIGINT"),
                         rows.subList(rows.size() * part / parts, rows.size() * (part + 1) / parts));
                 String sql = PartialSql.finish(read.query(), GroupCuts.apply(session, read.query(), groups));
                 RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
@@ -266,12 +273,17 @@ final class LocalTables implements AutoCloseable {
     }
 
     private List<@Nullable Object[]> rows(Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {
+        return entries(table, ranges, rate)
+                .<@Nullable Object[]>map(row -> row.getValue().toArray())
+                .toList();
+    }
+
+    private Stream<Map.Entry<Key, List<@Nullable Object>>> entries(
+            Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {
         HashBand hashes = rate == null ? HashBand.ALL : rate.hashes();
         return requireNonNull(tables.get(table.name())).rows.entrySet().stream()
                 .filter(row -> ranges.stream().anyMatch(range -> range.contains(row.getKey()))
-                        && hashes.contains(row.getKey().hash()))
-                .<@Nullable Object[]>map(row -> row.getValue().toArray())
-                .toList();
+                        && hashes.contains(row.getKey().hash()));
     }
 
     private static List<SqlType> types(Table table) {

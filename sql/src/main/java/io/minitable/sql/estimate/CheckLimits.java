@@ -1,0 +1,97 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
+
+/** Decides what the first rows or groups of a sample stand for. Rows cannot be skipped, since most are not there. */
+record CheckLimits(Scaling scaling) {
+    Lineage apply(Limit limit, Lineage input) {
+        Shape shape = input.shape();
+        if (shape == Shape.COMPLETE || (limit.count() == Long.MAX_VALUE && limit.offset() == 0)) {
+            return limited(limit, input);
+        }
+        if (shape.isGroups()) {
+            return ofGroups(limit, input);
+        }
+        if (shape == Shape.PADDED_ROWS && limit.count() > 0) {
+            throw Refusal.AGGREGATE_OF_PADDING.error();
+        }
+        if (limit.offset() > 0 || reversesLimit(input.relation())) {
+            throw Refusal.POSITION.error();
+        }
+        if (input.relation() instanceof Sort) {
+            scaling.note(Caveat.TOP_ROWS);
+        }
+        return limited(limit, input).with(Shape.SELECTION);
+    }
+
+    private static Lineage limited(Limit limit, Lineage input) {
+        return input.with(new Limit(input.relation(), limit.count(), limit.offset()));
+    }
+
+    /** The last of the first so many rows is the row at that position. */
+    private static boolean reversesLimit(Relation rows) {
+        if (!(rows instanceof Sort outer)) {
+            return false;
+        }
+        Scalar key = outer.keys().getFirst().value();
+        Relation below = outer.input();
+        for (; below instanceof Project project; below = project.input()) {
+            key = Trees.substitute(key, Trees.definitions(project.bindings()));
+        }
+        return below instanceof Limit(Sort inner, long _, long _)
+                && inner.keys().getFirst().value().equals(key)
+                && inner.keys().getFirst().descending()
+                        != outer.keys().getFirst().descending();
+    }
+
+    private Lineage ofGroups(Limit limit, Lineage input) {
+        if (!(input.relation() instanceof Sort sort && ranksFromTheTop(sort, input))) {
+            Probe.Test test = limit.offset() > 0 ? Probe.Test.FILLED : Probe.Test.FILLED_IF_TESTED;
+            return limited(limit, ThinGroups.picked(input, test));
+        }
+        Variable support = input.support();
+        Lineage ranked =
+                limit.offset() > 0 && support != null ? input.with(withFilledPage(limit, sort, support)) : input;
+        // All but the first few are "the rest", whose thin groups belong in its sum.
+        if (limit.count() == Long.MAX_VALUE) {
+            Relation rest = limited(limit, ranked).relation();
+            return ranked.with(new Filter(rest, Variant.unlessThin(Constant.TRUE, Constant.TRUE, Constant.TRUE)));
+        }
+        return limited(limit, ThinGroups.doubted(ranked)).with(Shape.LEADING_GROUPS);
+    }
+
+    private static boolean ranksFromTheTop(Sort sort, Lineage input) {
+        SortKey first = sort.keys().getFirst();
+        return first.value() instanceof Variable column
+                && input.meaningOf(column).kind() == (first.descending() ? Kind.TOTAL : Kind.RANK);
+    }
+
+    /** The groups that are skipped must not be thin, or nobody knows how many the source has before the next. */
+    private Relation withFilledPage(Limit limit, Sort sort, Variable support) {
+        Binding place = scaling.variables()
+                .bind(
+                        "place",
+                        new Window(Aggregates.call("row_number", null, SqlType.BIGINT), List.of(), sort.keys(), null));
+        Scalar isSkipped = new Scalar.Raw(
+                "CAST({0} - 1 <= " + limit.offset() + " AS INTEGER)", List.of(place.variable()), SqlType.INTEGER);
+        Relation groups =
+                ThinGroups.filled(Probe.Test.FILLED, new Windowing(sort.input(), List.of(place)), support, isSkipped);
+        return new Sort(new Project(groups, Binding.passThrough(sort.columns())), sort.keys());
+    }
+}

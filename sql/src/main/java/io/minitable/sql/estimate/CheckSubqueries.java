@@ -1,0 +1,150 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.SubqueryKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides what a subquery's value means. One that looks for sampled rows is believed only if it finds some. */
+record CheckSubqueries(ScalarReader reader) {
+    Read read(Subquery subquery) {
+        Lineage input = reader.input();
+        Lineage inner = reader.inner(subquery);
+        Meaning value = subquery.kind() == SubqueryKind.SCALAR
+                ? inner.meaningOf(inner.relation().columns().getFirst())
+                : Meaning.EXACT;
+        if (input.shape() == Shape.PADDED_ROWS) {
+            value = value.besideOtherPadding();
+        }
+        if (!inner.readsSample()) {
+            return new Read(rewritten(subquery, inner), value);
+        }
+        if (subquery.kind() == SubqueryKind.ANY
+                && inner.meanings().values().stream()
+                        .anyMatch(meaning -> meaning.kind().isExtreme())) {
+            scaling().note(Caveat.AT_EXTREME);
+        }
+        boolean isCorrelated = isCorrelated(subquery);
+        if (isCorrelated
+                && input.shape().isRows()
+                && inner.shape() != Shape.LEADING_GROUPS
+                && ownGroupOf(subquery).isEmpty()) {
+            throw Refusal.JOIN.error();
+        }
+        value = value.perGroup(isCorrelated && !input.key().isUniqueOn(List.of()));
+        return switch (subquery.kind()) {
+            case SCALAR -> scalar(subquery, inner, value, isCorrelated);
+            case ARRAY -> array(subquery, inner, isCorrelated);
+            case ANY, EXISTS -> new Read(search(subquery, inner, isCorrelated), value);
+        };
+    }
+
+    /** The sampled rows, of which few may be compared with a thin group that a subquery of these expressions picks for them. */
+    Lineage withOwnGroupsFilled(List<Scalar> expressions) {
+        Relation rows = reader.input().relation();
+        List<Scalar> supports = new ArrayList<>();
+        expressions.forEach(expression -> Trees.replace(expression, part -> {
+            if (part instanceof Subquery subquery && isCorrelated(subquery)) {
+                ownGroupOf(subquery).ifPresent(supports::add);
+            }
+            return part;
+        }));
+        for (Scalar support : supports) {
+            rows = ThinGroups.filled(Probe.Test.FILLED, rows, Numbers.orZero(support), Scalars.integer(1));
+        }
+        return reader.input().with(rows);
+    }
+
+    /** A subquery for the number of sampled rows behind this one's value, if that is an estimate for a group. */
+    private Optional<Scalar> ownGroupOf(Subquery subquery) {
+        Lineage inner = reader.inner(subquery);
+        return Optional.ofNullable(inner.support())
+                .filter(_ -> subquery.kind() == SubqueryKind.SCALAR && inner.shape() != Shape.LEADING_GROUPS)
+                .map(support -> new Subquery(
+                        SubqueryKind.SCALAR,
+                        List.of(),
+                        subquery.operator(),
+                        new Project(inner.relation(), Binding.passThrough(List.of(support))),
+                        support.type()));
+    }
+
+    private boolean isCorrelated(Subquery subquery) {
+        return !Collections.disjoint(
+                Trees.outerVariables(subquery.relation()),
+                reader.input().relation().columns());
+    }
+
+    private Scaling scaling() {
+        return reader.nested().scaling();
+    }
+
+    private Scalar rewritten(Subquery subquery, Lineage inner) {
+        Lineage rows = inner.withoutSupport();
+        return subquery.withRelation(scaling().remember(rows).relation())
+                .map(operand -> reader.read(operand).scalar());
+    }
+
+    private Read scalar(Subquery subquery, Lineage inner, Meaning value, boolean isCorrelated) {
+        if (inner.shape() == Shape.COMPLETE || inner.shape().isGroups()) {
+            return new Read(rewritten(subquery, inner), value);
+        }
+        if (isCorrelated && reader.input().shape() != Shape.COMPLETE) {
+            throw Refusal.JOIN.error();
+        }
+        return new Read(
+                scaling().found(rewritten(subquery, inner)),
+                isCorrelated ? value.or(Meaning.of(Kind.POSITIONAL)) : value);
+    }
+
+    private Read array(Subquery subquery, Lineage inner, boolean isCorrelated) {
+        boolean isKnown = inner.shape() == Shape.COMPLETE || inner.shape() == Shape.LEADING_GROUPS;
+        Shape outer = reader.input().shape();
+        if (!isKnown && (isCorrelated ? outer != Shape.COMPLETE : outer.isRows())) {
+            throw Refusal.JOIN.error();
+        }
+        if (!isKnown) {
+            scaling().note(Caveat.LIST);
+        }
+        return new Read(rewritten(subquery, inner), isKnown ? Meaning.EXACT : Meaning.of(Kind.LIST));
+    }
+
+    private Scalar search(Subquery subquery, Lineage inner, boolean isCorrelated) {
+        Lineage input = reader.input();
+        boolean isList = subquery.kind() == SubqueryKind.ANY;
+        if (inner.shape() == Shape.COMPLETE || inner.shape() == Shape.LEADING_GROUPS || isOnKey(subquery, inner)) {
+            return rewritten(subquery, inner);
+        }
+        if (RowPath.isMembership(subquery) && !isCorrelated && input.shape() != Shape.COMPLETE) {
+            Lineage values = inner.shape() == Shape.ROWS ? reader.nested().distinct(inner) : inner;
+            if (values.shape() == Shape.GROUPS) {
+                return rewritten(subquery, ThinGroups.picked(values, Probe.Test.FILLED));
+            }
+        }
+        if (input.shape().isRows() && isList) {
+            throw Refusal.JOIN.error();
+        }
+        return scaling().witnessed(rewritten(subquery, inner), true);
+    }
+
+    private boolean isOnKey(Subquery subquery, Lineage inner) {
+        return RowPath.isMembership(subquery)
+                && inner.shape() == Shape.ROWS
+                && reader.input()
+                        .key()
+                        .isEquatedWith(
+                                inner.key(),
+                                RowKey.equalities(
+                                        subquery.operands(), inner.relation().columns()));
+    }
+}

@@ -1,0 +1,182 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Casts doubt on a comparison of a group's estimate with a bar. A cut by size is sound for thin groups if they fall below
+ * it, so a doubting variant makes them small and keeps them: their totals still belong in the sum of "the rest". And a test
+ * that some row exists is sound only if it succeeds, so the variant supplies the row.
+ */
+record Cuts(Scaling scaling, Lineage input) {
+    private static final Set<String> ORDERINGS = Set.of("<", "<=", ">", ">=");
+    private static final Scalar FALSE = new Constant(false, SqlType.BOOLEAN);
+
+    /** A comparison, with its operands swapped if need be so that the estimate comes first. */
+    private record Test(Read estimate, String operator, Read bar) {
+        static Optional<Test> of(Call call, List<Read> operands, Scaling scaling) {
+            if (operands.size() != 2 || Conditions.mirrored(call.name()).isEmpty()) {
+                return Optional.empty();
+            }
+            return Optional.of(
+                            isBar(operands.getLast(), scaling)
+                                    ? new Test(operands.getFirst(), call.name(), operands.getLast())
+                                    : new Test(
+                                            operands.getLast(),
+                                            Conditions.mirrored(call.name()).orElseThrow(),
+                                            operands.getFirst()))
+                    .filter(test -> test.kind().isEstimate() && isBar(test.bar, scaling));
+        }
+
+        /** An exact value, or an estimate that is the same for all the groups. */
+        private static boolean isBar(Read value, Scaling scaling) {
+            return !value.meaning().kind().isEstimate() || scaling.isUniform(value.scalar());
+        }
+
+        Kind kind() {
+            return estimate.meaning().kind();
+        }
+
+        boolean isFloor() {
+            return operator.startsWith(">");
+        }
+
+        /** Whether one row on the source would decide it, as in {@code sum(errors) > 0}. */
+        boolean asksForPresence() {
+            return bar.scalar() instanceof Constant(Number limit, var _)
+                    && (limit.doubleValue() <= 0
+                            || (limit.doubleValue() <= 1 && Set.of(">=", "<").contains(operator)));
+        }
+
+        /** Whether one sampled row passes it, though one row of the source would not. */
+        boolean isLowFloor() {
+            Meaning.OneRow count = estimate.meaning().oneRow();
+            return isFloor()
+                    && count != null
+                    && bar.scalar() instanceof Constant(Number limit, var _)
+                    && Thresholds.splitsOneRow(count, operator, limit.doubleValue());
+        }
+
+        Scalar of(Scalar value, String comparison) {
+            return new Call(comparison, List.of(value, bar.scalar()), SqlType.BOOLEAN);
+        }
+    }
+
+    /** Whether the condition keeps only large groups, which a sample finds well. */
+    static boolean keepsLeaders(Scalar condition, ScalarReader reader) {
+        return condition instanceof Call call
+                && Test.of(
+                                call,
+                                call.arguments().stream().map(reader::read).toList(),
+                                reader.nested().scaling())
+                        .filter(test -> test.kind() == Kind.TOTAL
+                                ? test.isFloor() && !test.asksForPresence()
+                                : test.kind() == Kind.RANK
+                                        && Set.of("<", "<=", "=").contains(test.operator))
+                        .isPresent();
+    }
+
+    /** Whether it is a threshold that no sample could apply to thin groups, and which is left for the data to decide. */
+    boolean isLowFloor(Call call, List<Read> operands) {
+        return hasGroups()
+                && Test.of(call, operands, scaling).filter(Test::isLowFloor).isPresent();
+    }
+
+    private boolean hasGroups() {
+        return input.shape().isGroups() && input.support() != null;
+    }
+
+    /** The comparison with its markers, and what it then means. */
+    Read doubted(Call call, List<Read> operands, Meaning meaning) {
+        Test test = Test.of(call, operands, scaling).orElse(null);
+        if (test == null || !(hasGroups() || meaning.isPerGroup())) {
+            return new Read(call, meaning);
+        }
+        Scalar doubted = switch (test.kind()) {
+            case TOTAL -> total(test);
+            case MINIMUM, MAXIMUM -> extreme(test);
+            case STATISTIC -> statistic(test);
+            default -> call;
+        };
+        boolean isCut = test.kind() == Kind.TOTAL && !meaning.isPerGroup() && ORDERINGS.contains(test.operator);
+        return new Read(
+                test.isLowFloor() ? Variant.suspect(doubted) : doubted, isCut ? Meaning.of(Kind.RANK) : meaning);
+    }
+
+    private Scalar total(Test test) {
+        Scalar total = test.estimate.scalar();
+        Variable support = input.support();
+        if (!Numbers.isNumber(total.type())) {
+            return test.of(total, test.operator);
+        }
+        Meaning.OneRow count = test.estimate.meaning().oneRow();
+        double oneRow = (count == null ? scaling.oneRow() : count).onSample();
+        Scalar doubted = test.of(total, test.operator);
+        if (support != null && hasGroups() && !test.asksForPresence()) {
+            // A count of some of a group's rows can be thin where the group is not.
+            Scalar rows = count == null
+                    ? support
+                    : real("least({0}, abs(CAST({1} AS DOUBLE) / {2}))", support, total, Numbers.real(oneRow));
+            doubted = Variant.unlessThin(doubted, ThinGroups.isThin(rows), outcome(test, Numbers.real(0)));
+        }
+        return Variant.unlessUnseen(doubted, isZero(total), outcome(test, Numbers.real(oneRow)));
+    }
+
+    /** The source's maximum may be anything above the sample's. */
+    private static Scalar extreme(Test test) {
+        Scalar value = test.estimate.scalar();
+        String beyond = test.kind() == Kind.MAXIMUM ? ">" : "<";
+        Scalar hasPassed = test.of(value, beyond + "=");
+        Scalar replacement = switch (test.operator) {
+            case "=" -> Scalars.call("not", hasPassed);
+            case "<>" -> hasPassed;
+            default -> test.operator.startsWith(beyond) ? Constant.TRUE : FALSE;
+        };
+        Scalar usual = test.of(value, test.operator);
+        // A flag's max(flag) = 1 is believed, but not its max(flag) = 0.
+        Scalar isUnseen = ORDERINGS.contains(test.operator) || !Numbers.isNumber(value.type())
+                ? Constant.TRUE
+                : new Scalar.Raw(
+                        "NOT ({0}) OR {1} = " + (test.kind() == Kind.MAXIMUM ? 0 : 1),
+                        List.of(hasPassed, value),
+                        SqlType.BOOLEAN);
+        return Variant.unlessUnseen(usual, isUnseen, replacement);
+    }
+
+    /** A mean of zero may be a rate too low to be sampled, and a small distinct count may lack a rare value. */
+    private Scalar statistic(Test test) {
+        Scalar value = test.estimate.scalar();
+        Scalar usual = test.of(value, test.operator);
+        Variable support = input.support();
+        if (test.isLowFloor()) {
+            return Variant.unlessUnseen(usual, Constant.TRUE, Constant.TRUE);
+        }
+        return support == null || !hasGroups() || !Numbers.isNumber(value.type())
+                ? usual
+                : Variant.unlessUnseen(
+                        usual, isZero(value), outcome(test, real("3.0::DOUBLE / nullif({0}, 0)", support)));
+    }
+
+    private static Scalar outcome(Test test, Scalar value) {
+        return new Scalar.Raw("{0} " + test.operator + " {1}", List.of(value, test.bar.scalar()), SqlType.BOOLEAN);
+    }
+
+    static Scalar isZero(Scalar value) {
+        return new Scalar.Raw("coalesce({0}, 0) = 0", List.of(value), SqlType.BOOLEAN);
+    }
+
+    private static Scalar real(String template, Scalar... arguments) {
+        return new Scalar.Raw(template, List.of(arguments), SqlType.DOUBLE);
+    }
+}

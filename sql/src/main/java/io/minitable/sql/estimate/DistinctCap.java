@@ -1,0 +1,198 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.function.Builtins;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.SubqueryKind;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Keeps an extrapolated distinct count within what the query itself shows: the values in a small table, a list, or a range of
+ * whole numbers, days or other units of time.
+ */
+record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
+    private static final Set<String> UNITS =
+            Set.of("second", "minute", "hour", "day", "week", "month", "quarter", "year");
+
+    /** Functions that never fall as their one varying argument rises, or never rise. */
+    private static final Set<String> MONOTONE = Set.of("date_trunc", "to local", "to instant", "floor", "+", "-", "*");
+
+    Scalar apply(Scalar estimate, Scalar counted) {
+        Scalar capped = estimate;
+        for (Scalar cap : capsOf(path.inline(counted)).toList()) {
+            capped = new Scalar.Raw(
+                    "list_transform([{0}], lambda n: CASE WHEN n IS NOT NULL THEN least(n, CAST({1} AS BIGINT)) END)[1]",
+                    List.of(capped, cap), estimate.type());
+        }
+        return capped;
+    }
+
+    /** A function of one value has no more results than that has values. */
+    private Stream<Scalar> capsOf(Scalar value) {
+        if (!Trees.isMovable(value)) {
+            return Stream.empty();
+        }
+        List<Scalar> own = Stream.of(inSmallTable(value), inList(value), inRange(value))
+                .flatMap(Optional::stream)
+                .toList();
+        return own.isEmpty()
+                ? varyingPart(value).filter(_ -> isStrict(value)).stream().flatMap(this::capsOf)
+                : own.stream();
+    }
+
+    private static boolean isStrict(Scalar value) {
+        return value instanceof Cast || (value instanceof Call call && Builtins.isStrict(call));
+    }
+
+    private static Optional<Scalar> varyingPart(Scalar value) {
+        List<Scalar> parts =
+                value.children().stream().filter(part -> !isFixed(part)).toList();
+        return parts.size() == 1 ? Optional.of(parts.getFirst()) : Optional.empty();
+    }
+
+    private static boolean isFixed(Scalar value) {
+        return Trees.isMovable(value) && Trees.variables(value).isEmpty();
+    }
+
+    private Optional<Scalar> inSmallTable(Scalar value) {
+        return path.sides().stream()
+                .filter(side -> !side.readsSample()
+                        && Trees.outerVariables(side.relation()).isEmpty())
+                .flatMap(side -> columnOf(side, value).map(column -> distinctIn(side, column)).stream())
+                .findFirst();
+    }
+
+    private Optional<Scalar> columnOf(Lineage side, Scalar value) {
+        return path.equalTo(value).stream()
+                .filter(side.relation().columns()::contains)
+                .findFirst();
+    }
+
+    /** Counts among the table's rows that belong to the group. A NULL key may be an outer join's, or a subtotal's. */
+    private Scalar distinctIn(Lineage side, Scalar column) {
+        List<Binding> columns = new ArrayList<>(List.of(variables.bind("value", column)));
+        List<Scalar> conditions = new ArrayList<>();
+        for (Binding key : keys) {
+            columnOf(side, key.value()).ifPresent(own -> {
+                columns.add(variables.bind("key", own));
+                conditions.add(new Scalar.Raw(
+                        "{1} IS NULL OR {0} = {1}",
+                        List.of(columns.getLast().variable(), key.variable()), SqlType.BOOLEAN));
+            });
+        }
+        var count = new Aggregate(
+                "count", List.of(columns.getFirst().variable()), true, null, List.of(), Side.ESTIMATE, SqlType.BIGINT);
+        Relation counted = new Aggregation(
+                Conditions.filter(new Project(side.relation(), columns), conditions),
+                List.of(),
+                List.of(),
+                List.of(variables.bind("cap", count)));
+        return new Subquery(SubqueryKind.SCALAR, List.of(), "", counted, SqlType.BIGINT);
+    }
+
+    private Optional<Scalar> inList(Scalar value) {
+        return path.conditions().stream()
+                .filter(condition -> condition instanceof Call call
+                        && Set.of("in", "=").contains(call.name())
+                        && varyingPart(call).map(Conditions::unwidened).equals(Optional.of(value))
+                        && !isFixed(call.arguments().getFirst()))
+                .<Scalar>map(list -> Scalars.integer(list.children().size() - 1))
+                .findFirst();
+    }
+
+    private Optional<Scalar> inRange(Scalar value) {
+        return stepsOf(value)
+                .flatMap(steps -> edge(value, ">")
+                        .flatMap(low -> edge(value, "<")
+                                .map(high -> new Scalar.Raw(
+                                        "TRY_CAST(abs(" + steps + ") + 1 AS BIGINT)",
+                                        List.of(low, high),
+                                        SqlType.BIGINT))));
+    }
+
+    /** A template for the number of steps from one value to another, if there is nothing between the steps. */
+    private static Optional<String> stepsOf(Scalar value) {
+        if (value.type().isInteger()
+                || (value instanceof Call call && call.name().equals("floor"))) {
+            return Optional.of("CAST({1} AS DOUBLE) - CAST({0} AS DOUBLE)");
+        }
+        String unit = value instanceof Call call
+                        && call.name().equals("date_trunc")
+                        && call.arguments().getFirst() instanceof Constant(String field, var _)
+                ? field
+                : value.type().is(PgType.DATE) ? "day" : "";
+        return Optional.of("date_diff('" + unit + "', CAST({0} AS TIMESTAMP), CAST({1} AS TIMESTAMP))")
+                .filter(_ -> UNITS.contains(unit) && !value.type().is(PgType.INTERVAL));
+    }
+
+    /** What the value is at the first or last point that the conditions allow. */
+    private Optional<Scalar> edge(Scalar value, String direction) {
+        for (Scalar condition : path.conditions()) {
+            if (condition instanceof Call call && call.arguments().size() == 2) {
+                boolean isFirst = !isFixed(call.arguments().getFirst());
+                String operator =
+                        isFirst ? call.name() : Conditions.mirrored(call.name()).orElse("");
+                if (Set.of(direction, direction + "=").contains(operator)
+                        && varyingPart(call)
+                                .map(Conditions::unwidened)
+                                .equals(Optional.of(Conditions.unwidened(value)))) {
+                    return Optional.of(inside(call.arguments().get(isFirst ? 1 : 0), operator));
+                }
+            }
+        }
+        return varyingPart(value)
+                .filter(_ -> isMonotone(value))
+                .flatMap(part -> edge(part, direction)
+                        .filter(edge -> edge.type().equals(part.type()))
+                        .map(edge -> value.map(child -> child.equals(part) ? edge : child)));
+    }
+
+    private static Scalar inside(Scalar edge, String operator) {
+        SqlType type = edge.type();
+        String step = type.isInteger() || type.is(PgType.DATE)
+                ? "1"
+                : type.is(PgType.TIMESTAMP) || type.is(PgType.TIMESTAMPTZ) ? "INTERVAL 1 MICROSECOND" : null;
+        return step == null || operator.endsWith("=")
+                ? edge
+                : new Scalar.Raw("{0} " + (operator.equals(">") ? "+ " : "- ") + step, List.of(edge), type);
+    }
+
+    private static boolean isMonotone(Scalar value) {
+        return switch (value) {
+            case Cast cast -> isOnALine(cast.type()) && isOnALine(cast.value().type());
+            case Call call ->
+                isOnALine(call.type())
+                        && (MONOTONE.contains(call.name())
+                                || (call.name().equals("/")
+                                        && isFixed(call.arguments().getLast()))
+                                || (call.name().equals("extract")
+                                        && call.arguments().getFirst().equals(Constant.text("epoch"))));
+            default -> false;
+        };
+    }
+
+    private static boolean isOnALine(SqlType type) {
+        return Numbers.isNumber(type)
+                || Stream.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ).anyMatch(type::is);
+    }
+}

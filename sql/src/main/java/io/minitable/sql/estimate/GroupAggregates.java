@@ -1,0 +1,91 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Decides what an aggregate of estimates needs, and attaches the probe that tests the result. */
+record GroupAggregates(ScalarReader reader) {
+    /** Whether its result for all the groups together is a fair estimate, however thin they are. */
+    boolean isSumOfTotals(Aggregate aggregate) {
+        Scalar filter = aggregate.filter();
+        return aggregate.name().equals("sum")
+                && !aggregate.distinct()
+                && kindOf(aggregate.arguments().getFirst()) == Kind.TOTAL
+                && (filter == null || !kindOf(filter).isEstimate() || kindOf(filter) == Kind.RANK);
+    }
+
+    /** Whether it only carries a label or a place along, as the wrappers of BI tools do to sort by them. */
+    boolean carriesLabel(Aggregate aggregate) {
+        Kind kind = kindOf(aggregate);
+        boolean isSame = !kind.isEstimate() || reader.nested().scaling().isUniform(aggregate);
+        return switch (aggregate.name()) {
+            case "min" -> isSame || kind == Kind.RANK || kind == Kind.ORDINAL;
+            case "max" -> isSame;
+            default -> false;
+        };
+    }
+
+    /** The aggregate, with one row of the source supplied where a group's total or maximum has seen none. */
+    Aggregate withAbsenceDoubted(Aggregate aggregate) {
+        if (Scalars.contains(aggregate, Variant::isDoubt)) {
+            return aggregate;
+        }
+        return (Aggregate) Trees.replace(
+                aggregate,
+                part -> part instanceof Variable
+                                && Numbers.isExact(part.type())
+                                && Set.of(Kind.TOTAL, Kind.MAXIMUM).contains(kindOf(part))
+                        ? Variant.unlessUnseen(part, Cuts.isZero(part), Scalars.integer(1))
+                        : part);
+    }
+
+    boolean dependsOnGrouping(Aggregate aggregate) {
+        return !isSumOfTotals(aggregate)
+                && !carriesLabel(aggregate)
+                && aggregate.side() == Side.ESTIMATE
+                && !Set.of("grouping", ScaleAggregates.SAMPLE_ROWS).contains(aggregate.name());
+    }
+
+    /** Whether the expression tests an estimate other than by a cut, and so picks among the groups. */
+    boolean picks(Scalar value) {
+        return Scalars.contains(
+                value,
+                part -> !(part instanceof Aggregate)
+                        && part.type().equals(SqlType.BOOLEAN)
+                        && kindOf(part).compareTo(Kind.RANK) > 0);
+    }
+
+    private Kind kindOf(Scalar value) {
+        return reader.read(value).meaning().kind();
+    }
+
+    /** Has the results of these aggregates compared between the variants, or else a stand-in for their rows. */
+    static Relation probed(
+            Probe.Test test, Relation results, List<? extends Scalar> keys, Map<Variable, Boolean> isTotal) {
+        List<Scalar> totals = new ArrayList<>();
+        List<Scalar> statistics = new ArrayList<>();
+        isTotal.forEach((column, adds) -> {
+            if (Numbers.isNumber(column.type()) || column.type().equals(SqlType.BOOLEAN)) {
+                (adds ? totals : statistics).add(column);
+            } else if (column.type().is(PgType.INTERVAL)) {
+                statistics.add(new Scalar.Raw("epoch({0})", List.of(column), SqlType.DOUBLE));
+            }
+        });
+        return totals.isEmpty() && statistics.isEmpty()
+                ? results
+                : Probe.of(test, results, keys, totals, statistics).attached();
+    }
+}

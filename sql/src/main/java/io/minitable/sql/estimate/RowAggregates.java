@@ -1,0 +1,162 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Estimates the aggregates of one aggregation over sampled rows. */
+final class RowAggregates {
+    private static final Set<String> EXTREMES = Set.of("min", "max", "bool_and", "bool_or", "every");
+
+    private final Scaling scaling;
+    private final Lineage input;
+    private final Aggregation aggregation;
+    private final List<Binding> keys;
+    private final Aggregates aggregates;
+    private final Map<List<Scalar>, Scalar> firstCopies = new HashMap<>();
+    private Relation rows;
+
+    RowAggregates(Scaling scaling, Lineage input, Aggregation aggregation, List<Binding> keys, Aggregates aggregates) {
+        this.scaling = scaling;
+        this.input = input;
+        this.aggregation = aggregation;
+        this.keys = keys;
+        this.aggregates = aggregates;
+        this.rows = input.relation();
+    }
+
+    /** The input, with the columns that the estimates have added. */
+    Relation rows() {
+        return rows;
+    }
+
+    /** Refuses an aggregate, as it was written, that these rows cannot be scaled for. */
+    static void check(Aggregate aggregate, ScalarReader reader) {
+        if (reader.read(aggregate).meaning().kind() == Kind.POSITIONAL) {
+            throw Refusal.AGGREGATE_OF_SELECTION.error();
+        }
+        if (reader.input().shape() == Shape.PADDED_ROWS
+                && !new Padding(reader).isSkippedBy(aggregate)
+                && !EXTREMES.contains(aggregate.name())) {
+            throw Refusal.AGGREGATE_OF_PADDING.error();
+        }
+    }
+
+    Read estimate(Aggregate written) {
+        String name = written.name();
+        if (name.equals(ScaleAggregates.SAMPLE_ROWS)) {
+            return new Read(aggregates.add(Aggregates.countRows(written.filter())), Meaning.STATISTIC);
+        }
+        // All of a table is its own bound.
+        Aggregate aggregate = scaling.rate().isWhole() ? written.withSide(Side.ESTIMATE) : written;
+        if (aggregate.distinct() && name.equals("count")) {
+            return distinctCount(aggregate);
+        }
+        if (aggregate.distinct() && !EXTREMES.contains(name) && !ScaleAggregates.LISTS.contains(name)) {
+            throw Refusal.AGGREGATE_OF_DISTINCT.error();
+        }
+        if (aggregate.side() != Side.ESTIMATE) {
+            return new Read(bounds().of(aggregate, input.key().isUnique()), Meaning.STATISTIC);
+        }
+        Variable value = aggregates.add(aggregate);
+        if (ScaleAggregates.TOTALS.contains(name)) {
+            return new Read(
+                    scaling.scale(name, value), new Meaning(Kind.TOTAL, isCount(aggregate) ? scaling.oneRow() : null));
+        }
+        scaling.noteUnscaled(name);
+        return switch (name) {
+            case "min" -> new Read(extreme(aggregate, value, 0), Meaning.of(Kind.MINIMUM));
+            case "max" -> new Read(extreme(aggregate, value, 1), Meaning.of(Kind.MAXIMUM));
+            case "bool_or" -> new Read(oneSided(value, true), Meaning.STATISTIC);
+            case "bool_and", "every" -> new Read(oneSided(value, false), Meaning.STATISTIC);
+            default ->
+                new Read(value, ScaleAggregates.LISTS.contains(name) ? Meaning.of(Kind.LIST) : Meaning.STATISTIC);
+        };
+    }
+
+    /** A truth that one sampled row can prove, and no number of them can disprove. */
+    private Scalar oneSided(Variable truth, boolean provable) {
+        return isOfWholeTable()
+                ? scaling.witnessed(truth, provable)
+                : Variant.unlessUnseen(truth, Constant.TRUE, new Constant(provable, SqlType.BOOLEAN));
+    }
+
+    /** The maximum of a 0 or 1 is {@code bool_or} by another name. */
+    private Scalar extreme(Aggregate aggregate, Variable value, int provable) {
+        Scalar flag = aggregate.arguments().getFirst();
+        if (!isOfWholeTable()
+                || flag instanceof Constant
+                || !Numbers.isNumber(flag.type())
+                || !Thresholds.isIndicator(flag)) {
+            return value;
+        }
+        Scalar isProved = new Scalar.Raw("{0} = " + provable, List.of(value), SqlType.BOOLEAN);
+        return scaling.provided(isProved, value);
+    }
+
+    private boolean isOfWholeTable() {
+        return keys.isEmpty() && Trees.outerVariables(rows).isEmpty();
+    }
+
+    private BoundAggregates bounds() {
+        return new BoundAggregates(scaling, input.relation(), aggregates);
+    }
+
+    private Read distinctCount(Aggregate count) {
+        boolean isEstimate = count.side() == Side.ESTIMATE;
+        var cap = new DistinctCap(RowPath.of(input.relation(), scaling), keys, scaling.variables());
+        Scalar counted = count.arguments().getFirst();
+        // Distinct keys are sampled like rows, however often a join repeats them.
+        if (input.key().followsFrom(count.arguments())) {
+            return new Read(
+                    cap.apply(
+                            isEstimate ? scaling.scale("count", aggregates.add(count)) : bounds().count(count),
+                            counted),
+                    isEstimate ? new Meaning(Kind.TOTAL, scaling.oneRow()) : Meaning.STATISTIC);
+        }
+        if (isEstimate) {
+            scaling.note(Caveat.DISTINCT);
+        }
+        return new Read(
+                cap.apply(bounds().distinct(input.key().isUnique() ? count : withoutCopies(count)), counted),
+                new Meaning(Kind.STATISTIC, isEstimate ? scaling.oneRow() : null));
+    }
+
+    /** Counts each sampled row once in each group. Subtotals would need that done again for each of their sets. */
+    private Aggregate withoutCopies(Aggregate count) {
+        if (!aggregation.groupingSets().isEmpty()) {
+            throw Refusal.SUBTOTALS_OF_COPIES.error();
+        }
+        List<Scalar> sameness = new ArrayList<>(count.children());
+        keys.forEach(key -> sameness.add(key.value()));
+        Scalar isFirst = firstCopies.computeIfAbsent(sameness, _ -> {
+            RepeatedRows.Marked numbered = new RepeatedRows(scaling).numbered(rows, sameness);
+            rows = numbered.rows();
+            return new Scalar.Raw("{0} = 1", List.of(numbered.column()), SqlType.BOOLEAN);
+        });
+        Scalar filter = count.filter() == null ? isFirst : Scalars.and(List.of(count.filter(), isFirst));
+        return new Aggregate(count.name(), count.arguments(), true, filter, count.order(), count.side(), count.type());
+    }
+
+    static boolean isCount(Aggregate total) {
+        return total.name().equals("count")
+                || Thresholds.isIndicator(total.arguments().getFirst());
+    }
+}

@@ -1,0 +1,90 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
+
+/**
+ * Casts doubt on groups with few sampled rows. They stand for groups of many sizes, and for others that the sample lacks,
+ * so only the sum of all their totals means anything.
+ */
+final class ThinGroups {
+    /** A group with fewer sampled rows is thin. */
+    static final long ROWS = 10;
+
+    private static final Scalar FALSE = new Constant(false, SqlType.BOOLEAN);
+
+    private ThinGroups() {}
+
+    static Scalar isThin(Scalar support) {
+        return new Scalar.Raw("{0} < " + ROWS, List.of(support), SqlType.BOOLEAN);
+    }
+
+    /** The groups, without the thin ones in a variant that doubts them. */
+    static Lineage doubted(Lineage groups) {
+        Variable support = groups.support();
+        return support == null ? groups : groups.with(doubted(groups.relation(), support));
+    }
+
+    static Relation doubted(Relation groups, Variable support) {
+        return groups instanceof Sort sort
+                ? new Sort(doubted(sort.input(), support), sort.keys())
+                : new Filter(groups, Variant.unlessThin(Constant.TRUE, isThin(support), FALSE));
+    }
+
+    /**
+     * For groups that are picked from or matched. Thin ones may all fail a test that their source would pass, and then leaving
+     * them out changes nothing. So there must be few, unless only leading groups are left.
+     */
+    static Lineage picked(Lineage groups, Probe.Test test) {
+        Variable support = groups.support();
+        return support == null || groups.shape() != Shape.GROUPS
+                ? groups
+                : doubted(groups.with(filled(test, groups.relation(), support, support)));
+    }
+
+    /** Asks that little of the weight is in rows of thin groups. */
+    static Relation filled(Probe.Test test, Relation rows, Scalar support, Scalar weight) {
+        if (rows instanceof Sort sort) {
+            return new Sort(filled(test, sort.input(), support, weight), sort.keys());
+        }
+        Scalar thin = new Scalar.Raw("CASE WHEN {0} THEN {1} END", List.of(isThin(support), weight), weight.type());
+        return Probe.of(test, rows, List.of(), List.of(weight, thin), List.of()).attached();
+    }
+
+    /** Judges what {@link #filled} asks. With no sampled row at all, any number of groups may be missing. */
+    static boolean areFew(Summary summary) {
+        return summary.total(1) < Stability.TOLERANCE * summary.total(0);
+    }
+
+    /** Doubts the aggregations that a correlated subquery or a lateral join runs for each of its outer rows. */
+    static Relation doubtedForEachRow(Relation rows, Scaling scaling) {
+        return Trees.rewrite(
+                rows,
+                operator -> operator instanceof Aggregation
+                                && !Trees.outerVariables(operator).isEmpty()
+                        ? operator.columns().stream()
+                                .filter(scaling::isSupport)
+                                .findAny()
+                                .map(support -> doubted(operator, support))
+                                .orElse(operator)
+                        : operator);
+    }
+
+    /** The same for the subqueries of an expression. */
+    static Scalar doubtedForEachRow(Scalar value, Scaling scaling) {
+        return Trees.replace(
+                value,
+                part -> part instanceof Subquery subquery
+                        ? subquery.withRelation(doubtedForEachRow(subquery.relation(), scaling))
+                        : part);
+    }
+}

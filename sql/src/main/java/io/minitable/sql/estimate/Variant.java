@@ -1,0 +1,116 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One way to read a sample: all of it or some of its hash parts, at face value or with doubt. A rewritten query has markers
+ * wherever variants differ. They survive planning, so one plan and one read of the shards serve all the variants.
+ *
+ * @param parts how many parts the hashes are split into, a power of two
+ * @param mask a bit for each part that is kept
+ */
+public record Variant(int parts, int mask, Doubt doubt) {
+    /** The variant that is the query's answer. */
+    public static final Variant WHOLE = new Variant(1, 1, Doubt.NONE);
+
+    private static final String PREFIX = "minitable_variant ";
+    private static final String WEIGHTED = PREFIX + "weighted";
+    private static final String SHARE = PREFIX + "share";
+    private static final String INCLUDES = PREFIX + "includes";
+    private static final String UNLESS_THIN = PREFIX + "unless thin";
+    private static final String UNLESS_UNSEEN = PREFIX + "unless unseen";
+    private static final String SUSPECT = PREFIX + "suspect";
+
+    /** What a variant does not believe. Each includes the one before. */
+    public enum Doubt {
+        NONE,
+        /** Thin groups are left out, or ranked last. */
+        THIN_GROUPS,
+        /** A group that has no sampled row of some kind is given one. */
+        ABSENCE
+    }
+
+    /** A scaled total, which a part of the sample scales further. */
+    static Scalar weighted(Scalar total) {
+        return marker(WEIGHTED, total);
+    }
+
+    /** The sampled fraction, of which a part of the sample has a share. */
+    static Scalar share(Scalar fraction) {
+        return marker(SHARE, fraction);
+    }
+
+    /** Whether the rows of this hash part are kept. */
+    public static Scalar includes(Variable part) {
+        return marker(INCLUDES, Constant.TRUE, part);
+    }
+
+    static Scalar unlessThin(Scalar value, Scalar isThin, Scalar replacement) {
+        return marker(UNLESS_THIN, value, isThin, replacement);
+    }
+
+    static Scalar unlessUnseen(Scalar value, Scalar isUnseen, Scalar replacement) {
+        return marker(UNLESS_UNSEEN, value, isUnseen, replacement);
+    }
+
+    /** Marks a value whose doubts must be tested even if it is only listed. */
+    static Scalar suspect(Scalar value) {
+        return marker(SUSPECT, value);
+    }
+
+    private static Scalar marker(String name, Scalar... arguments) {
+        return new Call(name, List.of(arguments), arguments[0].type());
+    }
+
+    /** In the query's answer, a marker stands for its first argument. */
+    public static boolean isMarker(Scalar scalar) {
+        return scalar instanceof Call call && call.name().startsWith(PREFIX);
+    }
+
+    static boolean isDoubt(Scalar scalar) {
+        return isSuspect(scalar)
+                || (scalar instanceof Call call
+                        && Set.of(UNLESS_THIN, UNLESS_UNSEEN).contains(call.name()));
+    }
+
+    static boolean isSuspect(Scalar scalar) {
+        return scalar instanceof Call call && call.name().equals(SUSPECT);
+    }
+
+    /** The relation as this variant sees it, with no markers or probes left. */
+    public Relation apply(Relation relation) {
+        return Trees.rewrite(
+                relation, operator -> Probe.at(operator).map(Probe::rows).orElseGet(() -> fill(operator)));
+    }
+
+    /** Fills in the markers of the operator's own expressions. */
+    Relation fill(Relation operator) {
+        Relation filled = operator.map(input -> input, scalar -> Trees.replace(scalar, this::fill));
+        return filled instanceof Filter filter && filter.condition().equals(Constant.TRUE) ? filter.input() : filled;
+    }
+
+    private Scalar fill(Scalar scalar) {
+        if (!(scalar instanceof Call call && isMarker(call))) {
+            return scalar;
+        }
+        List<Scalar> arguments = call.arguments();
+        int factor = parts / Integer.bitCount(mask);
+        String template = switch (call.name()) {
+            case WEIGHTED -> factor == 1 ? null : "{0} * " + factor;
+            case SHARE -> factor == 1 ? null : "{0} / " + factor;
+            case INCLUDES -> factor == 1 ? null : "((CAST(" + mask + " AS BIGINT) >> {1}) & 1) = 1";
+            case UNLESS_THIN -> doubt == Doubt.NONE ? null : "CASE WHEN {1} THEN {2} ELSE {0} END";
+            case UNLESS_UNSEEN -> doubt == Doubt.ABSENCE ? "CASE WHEN {1} THEN {2} ELSE {0} END" : null;
+            default -> null;
+        };
+        return template == null ? arguments.getFirst() : new Scalar.Raw(template, arguments, call.type());
+    }
+}

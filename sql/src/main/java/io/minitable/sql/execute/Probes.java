@@ -1,0 +1,44 @@
+package io.minitable.sql.execute;
+
+import io.minitable.core.MinitableException;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.tree.Relation;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Runs the {@link Probe probes} of a final query on its reads, before any row is sent. */
+final class Probes {
+    private Probes() {}
+
+    /** A sample of all the rows does the same work as any other, but has nothing to refuse. */
+    static void run(Relation finalQuery, PreparedQuery query, Execution execution) {
+        for (Probe probe : Probe.allIn(finalQuery)) {
+            Optional<Refusal> refusal = judge(probe, query, execution);
+            if (refusal.isPresent() && !query.isExact()) {
+                throw refusal.get().error();
+            }
+        }
+    }
+
+    private static Optional<Refusal> judge(Probe probe, PreparedQuery query, Execution execution) {
+        try {
+            return probe.judge(
+                    execution.query(probe.summaries(query.variables())).toList());
+        } catch (MinitableException failure) {
+            if (!failure.state().code().matches("(21|22|0A).*")) {
+                throw failure;
+            }
+            // An error that the whole sample gives too is the query's own. One of a variant alone, such as a division
+            // by a
+            // count that has become zero, shows how little the answer rests on.
+            if (!query.isExact()) {
+                Rows rows = execution.query(Variant.WHOLE.apply(probe.rows()));
+                Stream.generate(rows::next).takeWhile(Objects::nonNull).forEach(_ -> {});
+            }
+            return Optional.of(Refusal.THIN_GROUPS);
+        }
+    }
+}
