@@ -36,7 +36,7 @@ final class ShardQuery implements PageSource<EngineSession> {
     /** DuckDB needs up to 2 kB of uncounted memory to plan a character, and cannot always be interrupted meanwhile. */
     private static final int MAX_CODE_CHARACTERS = 256 << 10;
 
-    /** A kept result holds its query, on the heap. */
+    /** A kept result holds its query but for the cut, on the heap. */
     private static final int MAX_KEPT_QUERY_BYTES = 64 << 10;
 
     private static final Duration SHORTAGE_PATIENCE = Duration.ofSeconds(2);
@@ -68,7 +68,10 @@ final class ShardQuery implements PageSource<EngineSession> {
         this.read = read;
         this.pin = pin;
         this.shard = (DuckDbShard) pin.store();
-        this.kept = CellSql.suits(query) && query.getSerializedSize() <= MAX_KEPT_QUERY_BYTES ? kept : null;
+        this.kept =
+                CellSql.suits(query) && query.toBuilder().clearCut().build().getSerializedSize() <= MAX_KEPT_QUERY_BYTES
+                        ? kept
+                        : null;
         this.stopper = stopper;
         this.columns = PartialSql.HASH + ", "
                 + ShardView.columns(PartialSql.columnsRead(query).get(0, read.columnCount()));
