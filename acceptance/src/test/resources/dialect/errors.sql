@@ -94,3 +94,9 @@ select '"\ud83d"'::jsonb
 select jsonb_array_length('{}')
 select ('"1"'::jsonb)::int
 select '1'::jsonb - 'a'
+select ('1e' || id * 10)::float8 from mixed
+select ('1e-' || id * 10)::float8 from mixed
+select ('1e' || id)::real from mixed
+select nth_value(id, 0) over (order by id) from mixed
+select ('-' || u)::uuid from mixed
+select count(*) over (order by s range 1.5 preceding) from mixed

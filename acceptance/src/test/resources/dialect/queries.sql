@@ -294,3 +294,23 @@ select to_char(date_trunc('month', day), 'YYYY-MM'), count(*) from orders group 
 select date_trunc('week', day)::date, extract(year from date_trunc('week', day)), date_trunc('year', date_trunc('week', day)), date_trunc('week', day) + interval '1 day', date_trunc('week', day)::text, date_trunc('week', day) at time zone 'UTC' from orders group by date_trunc('week', day) order by 1
 select date_trunc('day', fetched)::date, to_char(date_trunc('day', fetched), 'Dy'), extract(epoch from date_trunc('day', fetched)) from docs group by date_trunc('day', fetched) order by 1
 select (fetched::timestamp)::timestamptz, date_trunc('hour', fetched::timestamp) at time zone 'UTC' from docs group by fetched::timestamp order by 1, 2 limit 9
+-- char(n) keeps its padding in some places, and ignores it in others.
+select id, t::char(9) like '%c', t::char(9) not like 'abc', t::char(9) ~ 'c$', t::char(9) ilike 'ABC %', concat(t::char(9), '|'), format('%s|', t::char(4)), t::char(3) < 'abc ', t::char(3) in ('abc  ', 'x'), v::char(4) = (v || ' ')::varchar, v::char(4) = v || ' ', octet_length(t::char(9)), t like 'a%', v like 'a%', v !~ 'b', 'abc' like t, octet_length(v), octet_length('é') from mixed order by id
+select count(distinct (t || repeat(' ', id % 3))::bpchar), (select count(*) from (select distinct (v || repeat(' ', id % 3))::bpchar from mixed) x), (select count(*) from (select v::char(3) from mixed union select v::char(5) from mixed) x) from mixed
+select v::char(5), count(*), rank() over (order by v::char(5)) from mixed group by 1 order by 1
+-- Values that are equal and yet not the same.
+select count(distinct (f * 0, 1)), count(distinct (interval '1 day' * (id % 2) + interval '24 hours' * (1 - id % 2), 1)), count(distinct (case when ok then interval '1 year' else interval '360 days' end, 1)), count(distinct (t, v)), count(distinct (to_jsonb(n), 1)) from mixed
+select k, (select date '2024-01-31' + span), (select span::text), e.* from (values (1, interval '1 month'), (2, '30 days'), (3, '720 hours'), (4, null), (5, '-1 year 2 days -00:00:00.000001')) p(k, span), lateral (select max(d + span) from mixed) e order by k
+select k from (values (1, interval '1 month'), (2, '30 days')) p(k, span) where exists (select from mixed where d = date '2024-01-31' + span) order by k
+-- Years before Christ.
+select id, date_trunc('century', ts - interval '2100 years'), date_trunc('decade', ts - interval '2020 years'), date_trunc('millennium', ts - interval '2100 years'), date_trunc('decade', ts), extract(decade from d - 739000), extract(decade from d), extract(century from d - 800000), extract(isoyear from d - 739000), to_char(d - 739000, 'YYYY-MM-DD'), to_char(d - 800000, 'IYYY YY'), to_char(d - 600000, 'YYYY-MM-DD') from mixed order by id
+select id, degrees(f)::text, radians(f)::text, make_timestamp(2024, 1, 1, 0, 0, abs(s) % 50 + 0.1234565), make_time(1, 2, id % 60 + 0.0000015), nth_value(id, abs(s) + 1) over (order by id), ntile((select 3)) over (order by id), ('0e' || id)::float8, digits::real, ('inf' || repeat(' ', id))::float8 from mixed order by id
+-- Digits that a double has.
+select id, round(ln(abs(w) + 2), 10), ln(abs(w) + 2)::numeric(30,8), floor(log(abs(n) + 1)), to_char(ln(abs(w) + 2), '990.999'), sign(ln(abs(w) + 2)) from mixed order by id
+select round(x, 2)::text, trim_scale(x)::text, to_char(x, '0.00'), x::numeric(5,1)::text from unnest(array[1, 0.5, 0.25]) x order by x
+select array_to_string(array_agg(n order by id), ','), (percentile_disc(0.5) within group (order by n))::text, array_agg(coalesce(n, 0)::numeric(12,3) order by id)::text from mixed
+select g::text from generate_series(0.0, 1, 0.5) g order by g
+select x::text from (select 1 x except select n from mixed) y
+-- Computed text that is cast, and frames that measure.
+select id, ('2024-01-01 10:00+' || 10 + id % 5 || '30 ')::timestamptz, (' 2024-01-01T10:00:00+0' || id % 5 || e'\n')::timestamptz, ('{' || u || '}')::uuid, replace(u::text, '-', '')::uuid from mixed order by id
+select id, count(*) over (order by r range between 0.1 preceding and current row), count(*) over (order by ts::time range '1 day' preceding), count(*) over (order by ts::time desc range between '25 hours' preceding and '3 hours' following) from mixed order by id

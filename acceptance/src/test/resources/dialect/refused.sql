@@ -37,3 +37,13 @@ select rank(100) within group (order by ms) from hits
 select * from jsonb_to_record('{"a": 1}') r(a int)
 select regexp_match(t, '.((c+.+))??c??$') from mixed
 select l.code, r.* from langs l, lateral (select random() < 2, count(*) from docs where lang = l.code group by rollup (1)) r
+select g::text from generate_series(0, 1, 0.25) g
+select x::text from (select coalesce(n, 0) x from mixed where id = 4 intersect select 0) y
+select array_to_string(array[n, 1], ',') from mixed
+select to_json(array[n, 1]) from mixed
+select 'x' || (array[n, 1])[2] from mixed
+select array_agg(coalesce(n, 0))::text from mixed
+select (mode() within group (order by coalesce(n, 0)))::text from mixed
+select (x + 1)::text from unnest(array[1, 0.5]) x
+select ntile(abs(s) + 1) over (order by id) from mixed
+select v::char(3) from mixed intersect select v::char(5) from mixed

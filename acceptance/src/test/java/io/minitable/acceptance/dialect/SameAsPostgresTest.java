@@ -27,7 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
 
 /** Puts the same rows into a cluster and into a real PostgreSQL, and asks both the same queries. */
 class SameAsPostgresTest {
@@ -217,6 +219,30 @@ class SameAsPostgresTest {
         assertThat(ask(Reading.SOURCE, lines("errors")))
                 .allSatisfy(outcome ->
                         assertThat(outcome.actual.state()).isNotEqualTo("00000").isEqualTo(outcome.expected.state()));
+    }
+
+    @Test
+    void aSyntaxErrorPointsAtTheSameCharacter() throws SQLException {
+        List<String> mistakes =
+                List.of("select '😀', 1 from from", "select 1;\nselect (2", "select 1, 12abc", "select 'a b c'::regclass");
+        List<Outcome> outcomes = ask(Reading.SOURCE, mistakes).toList();
+
+        assertThat(outcomes.subList(0, 3))
+                .allSatisfy(outcome ->
+                        assertThat(position(outcome.actual)).isPositive().isEqualTo(position(outcome.expected)));
+        assertThat(position(outcomes.getLast().actual)).as("inside a literal").isZero();
+    }
+
+    private static int position(Answer answer) {
+        return ((PSQLException) answer.error()).getServerErrorMessage().getPosition();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"round(ln(abs(w) + 2), 20)", "round(sum(b / 3.0), 2)", "(2::numeric ^ (id % 63) + 1)::bigint"})
+    void aNumericInFloatingPointIsNotRoundedToDigitsThatItLacks(String value) throws SQLException {
+        assertThat(ask(Reading.SOURCE, List.of("select " + value + " from mixed group by id")))
+                .singleElement()
+                .satisfies(outcome -> assertThat(outcome.actual.error()).hasMessageContaining("has only 15 digits"));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.minitable.gateway.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.core.MinitableException;
+import io.minitable.sql.parse.SyntaxError;
 import io.minitable.core.SqlState;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
@@ -181,6 +182,9 @@ public final class Output {
         string("M" + content.getMessage());
         if (content.hint() != null) {
             string("H" + content.hint());
+        }
+        if (content instanceof SyntaxError syntax) {
+            string("P" + syntax.position());
         }
         if (content instanceof StalePlanException) {
             string("R" + StalePlanException.ROUTINE);

@@ -8,6 +8,7 @@ import io.minitable.sql.function.FunctionKind;
 import io.minitable.sql.function.IntervalAggregates;
 import io.minitable.sql.function.JsonFunctions;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.function.Typing;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
@@ -107,6 +108,13 @@ final class CallBinder {
             return new RoutineBinder(context).scalar(name, arguments);
         } else if (name.name().equals("nullif") && arguments.size() == 2) {
             return nullIf(arguments);
+        } else if (name.name().matches("concat(_ws)?")) {
+            // The overload for texts would take a char(n) too, without its padding.
+            return typing.call(
+                    name.name(),
+                    arguments.stream()
+                            .map(each -> each.type().is(PgType.BPCHAR) ? TextFunctions.withPadding(each) : each)
+                            .toList());
         }
         return typing.call(name.name(), arguments);
     }
@@ -269,16 +277,21 @@ final class CallBinder {
     }
 
     private Scalar window(Aggregate function, Window written) {
+        if (function.name().equals("ntile") && Scalars.contains(function, Variable.class::isInstance)) {
+            // PostgreSQL reads it in a partition's first row, and DuckDB in every row.
+            throw Errors.unsupported("a column in the argument of ntile", "Write a constant or a subquery.");
+        }
         Window window = inherited(written);
         List<SortKey> order = sortKeys(window.order());
         Frame<Expression> frame = window.frame();
+        var frames = new FrameBinder(context, expressions, order);
         Scalar.Window bound = new Scalar.Window(
                 function,
                 expressions.bindAll(window.partition()).stream()
                         .map(typing::resolved)
                         .toList(),
-                order,
-                frame == null ? null : new FrameBinder(context, expressions, order).bind(frame));
+                frame == null ? order : frames.measuredOrder(frame),
+                frame == null ? null : frames.bind(frame));
         bound.children().forEach(child -> ExpressionBinder.requireNoWindow("a window function", child));
         return bound;
     }

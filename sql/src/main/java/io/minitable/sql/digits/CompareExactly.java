@@ -54,7 +54,7 @@ final class CompareExactly {
                         .noneMatch(scalar -> Scalars.contains(
                                 scalar,
                                 part -> part.type().is(PgType.NUMERIC)
-                                        || part.type().is(PgType.JSONB)))) {
+                                        || needsKey(part.type())))) {
             return operator;
         }
         var source = new RecipeSource(variables, rowsOf(operator));
@@ -85,11 +85,11 @@ final class CompareExactly {
     }
 
     private static boolean needsKey(SqlType type) {
-        return type.isFloatingNumeric() || type.is(PgType.JSONB);
+        return type.isFloatingNumeric() || type.is(PgType.JSONB) || type.is(PgType.BPCHAR);
     }
 
     /** The rows that an operator's expressions see. Those of a join see every pair. */
-    private static Relation rowsOf(Relation operator) {
+    static Relation rowsOf(Relation operator) {
         return operator instanceof Join join
                 ? new Join(JoinKind.INNER, join.left(), join.right(), Constant.TRUE)
                 : operator.inputs().size() == 1 ? operator.inputs().getFirst() : Values.ONE_ROW;

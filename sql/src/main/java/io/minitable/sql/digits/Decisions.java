@@ -4,6 +4,7 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.Quotient;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.Template;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
@@ -29,6 +30,8 @@ import java.util.List;
 record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
     /** A layout of {@code to_char} has fewer. */
     private static final int LAYOUT_SCALE = 16;
+
+    private static final int DOUBLE_DIGITS = 15;
 
     /** Each decision inside another's operand doubles the expression. */
     private static final int MAX_PARTS = 200_000;
@@ -73,17 +76,23 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
                 call.type().isFixedNumeric() && call.arguments().getLast() instanceof Constant(Integer digits, var _)
                         ? rounded(call, first, digits)
                         : call;
-            case "to_char" ->
-                Scalars.call(
-                        "to_char",
-                        apply(Scalars.call("trunc", first, Scalars.integer(LAYOUT_SCALE))),
-                        call.arguments().getLast());
+            case "to_char" -> formatted(call);
             case "width_bucket", "equals any" -> {
                 onDoubles.run();
                 yield call;
             }
             default -> call;
         };
+    }
+
+    private Scalar formatted(Call call) {
+        Scalar value = call.arguments().getFirst();
+        Scalar layout = call.arguments().getLast();
+        if (source.recipe(value).isEmpty() && !isOfFloat(value) && layout instanceof Constant(String written, var _)) {
+            value = certainTo(value, written.replaceFirst("^[^.dD]*", "").replaceAll("[^09]", "").length());
+        }
+        Scalar cut = Scalars.call("trunc", value, Scalars.integer(LAYOUT_SCALE));
+        return Scalars.call("to_char", source.recipe(value).isEmpty() ? cut : apply(cut), layout);
     }
 
     private Scalar compared(Call call) {
@@ -116,16 +125,41 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
 
     /** The boundaries are the whole and half units of the last digit. */
     private Scalar rounded(Scalar rounding, Scalar value, int digits) {
-        Scalar recipe = Quotient.isCutExactly(value, digits) || isOfFloat(value)
-                ? null
-                : source.recipe(rounding).orElse(null);
-        if (recipe == null) {
+        if (Quotient.isCutExactly(value, digits) || isOfFloat(value)) {
             return rounding;
+        }
+        Scalar recipe = source.recipe(rounding).orElse(null);
+        if (recipe == null) {
+            return ofDouble(rounding, value, digits);
         }
         String halves = "({0} * 2e" + digits + ")";
         Scalar gap = new Scalar.Raw(
                 "abs(" + halves + " - round(" + halves + ")) * 5e" + (-digits - 1), List.of(value), SqlType.DOUBLE);
         return nearOrClear(gap, value, Recipe.valueOf(recipe, rounding.type()), rounding);
+    }
+
+    /** Cutting compares the value with the whole units, which are where sums of quotients tend to land. */
+    private Scalar ofDouble(Scalar rounding, Scalar value, int digits) {
+        String name = rounding instanceof Call call ? call.name() : "round";
+        if (!name.equals("round")) {
+            onDoubles.run();
+        }
+        return name.equals("sign")
+                ? rounding
+                : rounding.map(operand -> operand.equals(value) ? certainTo(value, digits) : operand);
+    }
+
+    /** The double, or an error where so many digits after the point are more than it has. */
+    private static Scalar certainTo(Scalar value, int digits) {
+        return new Scalar.Raw(
+                "CASE WHEN abs({0}) >= 1e" + (DOUBLE_DIGITS - digits) + " THEN "
+                        + Template.error(
+                                "22003",
+                                "a numeric that is computed in floating point has only " + DOUBLE_DIGITS
+                                        + " digits: round it to fewer, or cast it to float8")
+                        + " ELSE {0} END",
+                List.of(value),
+                value.type());
     }
 
     /** A float that became a numeric has 15 digits, which a double tells apart. */

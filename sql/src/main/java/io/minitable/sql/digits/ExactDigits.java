@@ -21,6 +21,7 @@ import java.util.Optional;
  */
 public record ExactDigits(Relation relation, List<String> floatingColumns, boolean comparesDoubles) {
     public static ExactDigits of(Relation bound, Variables variables, boolean estimated) {
+        LostScales.check(bound, variables);
         var comparisons = new CompareExactly(variables, estimated);
         Relation query = comparisons.apply(bound);
         Project top =

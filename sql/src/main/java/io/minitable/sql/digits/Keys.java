@@ -4,6 +4,7 @@ import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.FunctionKind;
 import io.minitable.sql.function.JsonOperators;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Frame;
@@ -29,7 +30,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Rewrites what is sorted, grouped or counted by, where the engine's value does not compare as PostgreSQL's does: a
- * floating numeric, and {@code jsonb}, in which 1.0 equals 1. A text that does compare so takes its place.
+ * floating numeric, {@code jsonb}, in which 1.0 equals 1, and {@code char(n)}, whose padding does not count. A text that does compare so takes its place.
  *
  * <pre>
  * Aggregation[k = a / b](rows)  →  Project[k = value(r)](Aggregation[key("a;b;/"), r = min("a;b;/")](rows))
@@ -47,6 +48,12 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable
             return Optional.of(new Key(
                     JsonOperators.sortKey(value),
                     new Scalar.Cast(value, SqlType.TEXT),
+                    text -> new Scalar.Cast(text, value.type())));
+        }
+        if (value.type().is(PgType.BPCHAR)) {
+            return Optional.of(new Key(
+                    new Scalar.Cast(value, SqlType.TEXT),
+                    TextFunctions.withPadding(value),
                     text -> new Scalar.Cast(text, value.type())));
         }
         if (jsonOnly || !value.type().isFloatingNumeric()) {
@@ -128,8 +135,10 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable
 
     /** For a construct that compares these values and has no place for their keys. */
     <T> T unchanged(T construct, List<? extends Scalar> values) {
-        if (values.stream().anyMatch(value -> value.type().is(PgType.JSONB))) {
-            throw Errors.unsupported("this comparison of jsonb values", "Cast them to text.");
+        for (Scalar value : values) {
+            if (value.type().is(PgType.JSONB) || value.type().is(PgType.BPCHAR)) {
+                throw Errors.unsupported("this comparison of " + value.type() + " values", "Cast them to text.");
+            }
         }
         if (!jsonOnly && values.stream().anyMatch(value -> value.type().isFloatingNumeric())) {
             onDoubles.run();

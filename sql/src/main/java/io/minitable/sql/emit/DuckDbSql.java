@@ -16,8 +16,11 @@ public final class DuckDbSql {
     /** A query whose columns are the relation's, in order. One with no columns gets a single NULL column. */
     public static String query(Relation relation) {
         Variables variables = Variables.forEmitter();
-        Relation guarded = Trees.rewrite(
-                relation, operator -> GuardSubqueries.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
+        Relation exact = Trees.rewrite(
+                relation,
+                operator -> KeepOuterIntervals.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
+        // A guard makes a subquery correlated, so the totals are split last.
+        Relation guarded = Trees.rewrite(exact, operator -> GuardSubqueries.rewrite(operator, variables));
         return new ScalarPrinter(DuckDbSql::name).relations().print(Trees.rewrite(guarded, SplitGrandTotals::rewrite));
     }
 

@@ -56,21 +56,7 @@ final class GuardSubqueries {
         }
         var guards = new GuardSubqueries(variables, operator.inputs().size() == 1);
         Relation guarded = operator.map(input -> input, scalar -> guards.guard(scalar, Constant.TRUE));
-        if (guards.added.isEmpty()) {
-            return guarded;
-        }
-        Relation widened = guarded.map(guards::withAddedColumns, scalar -> scalar);
-        return widened.columns().equals(operator.columns())
-                ? widened
-                : new Project(widened, Binding.passThrough(operator.columns()));
-    }
-
-    private Relation withAddedColumns(Relation input) {
-        Relation result = input;
-        for (Binding column : added) {
-            result = new Project(result, Trees.append(Binding.passThrough(result.columns()), column));
-        }
-        return result;
+        return Widening.hidden(operator, guarded.map(input -> Widening.with(input, guards.added), scalar -> scalar));
     }
 
     /** PostgreSQL computes the expression only in the rows where {@code reached} is true. */

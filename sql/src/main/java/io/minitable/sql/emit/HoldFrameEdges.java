@@ -40,9 +40,7 @@ final class HoldFrameEdges {
         Windowing held = windowing.map(input -> input, window -> edges.held((Window) window));
         return edges.furthestEdges.isEmpty()
                 ? operator
-                : new Relation.Project(
-                        new Windowing(new Windowing(held.input(), edges.furthestEdges), held.windows()),
-                        Binding.passThrough(operator.columns()));
+                : Widening.hidden(operator, new Windowing(new Windowing(held.input(), edges.furthestEdges), held.windows()));
     }
 
     private Window held(Window window) {

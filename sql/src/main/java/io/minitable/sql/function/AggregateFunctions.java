@@ -60,10 +60,17 @@ final class AggregateFunctions {
                 "percent_rank,cume_dist() float8",
                 "ntile(int4) int4",
                 "lag,lead,first_value,last_value(element) $0",
-                "lag,lead,nth_value(element, int4) $0",
+                "lag,lead(element, int4) $0",
                 "lag,lead(element, int4, element) $0")) {
             fold(registry, FunctionKind.WINDOW, signature, AggregateFunctions::sameCall);
         }
+        fold(registry, FunctionKind.WINDOW, "nth_value(element, int4) $0", AggregateFunctions::nthValue);
+    }
+
+    private static String nthValue(Invocation call) {
+        String place = "CASE WHEN {0} <= 0 THEN "
+                + Template.error("22016", "argument of nth_value must be greater than zero") + " ELSE {0} END";
+        return "nth_value(" + call.sql().getFirst() + ", " + Template.fill(place, call.sql().getLast());
     }
 
     private static void sums(Registry registry) {

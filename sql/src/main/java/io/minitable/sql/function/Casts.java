@@ -15,7 +15,11 @@ public final class Casts {
     private static final String QUOTIENT_DIGITS =
             "CASE WHEN abs({0}) < 1e14 THEN printf('%.15g', {0}) ELSE CAST({0} AS VARCHAR) END";
 
-    private static final String ISO_DATE = "\\s*\\d{4}(-\\d\\d?-\\d\\d?|/\\d\\d?/\\d\\d?)";
+    /** There is no year 0. */
+    private static final String YEAR = "([1-9]\\d{3}|0[1-9]\\d\\d|00[1-9]\\d|000[1-9])";
+
+    private static final String UUID_DIGITS = "([[:xdigit:]]{4}-?){7}[[:xdigit:]]{4}";
+    private static final String ISO_DATE = "\\s*" + YEAR + "(-\\d\\d?-\\d\\d?|/\\d\\d?/\\d\\d?)";
     static final String ISO_TIMESTAMP = ISO_DATE + "([ T]\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?)?";
     static final String ISO_OFFSET = "(Z|[-+]\\d\\d(:?\\d\\d)?)";
 
@@ -127,7 +131,7 @@ public final class Casts {
         return switch (to.kind()) {
             case INT2, INT4, INT8, OID -> checked("\\s*[-+]?\\d+\\s*", "22P02", to);
             case NUMERIC -> checked(number, "22P02", to);
-            case FLOAT4, FLOAT8 -> checked(number + "|(?i)\\s*(nan|[-+]?inf(inity)?)\\s*", "22P02", to);
+            case FLOAT4, FLOAT8 -> inRange(checked(number + "|(?i)\\s*(nan|[-+]?inf(inity)?)\\s*", "22P02", to), to);
             case BOOL ->
                 "CASE WHEN regexp_full_match({0}, '(?i)\\s*(t|tr|tru|true|y|ye|yes|on|1)\\s*') THEN true"
                         + " WHEN regexp_full_match({0}, '(?i)\\s*(f|fa|fal|fals|false|n|no|of|off|0)\\s*') THEN false"
@@ -146,7 +150,7 @@ public final class Casts {
                                 + "|\\d+:\\d\\d:\\d\\d(\\.\\d{1,6})?|-?\\d+\\.\\d{1,6} ?seconds?",
                         "22007",
                         to);
-            case UUID -> Literals.cast("{0}", to);
+            case UUID -> checked(UUID_DIGITS + "|\\{" + UUID_DIGITS + "\\}", "22P02", to);
             case BYTEA ->
                 "CASE WHEN starts_with({0}, '\\x') AND length({0}) % 2 = 0 THEN unhex(substr({0}, 3))"
                         + " WHEN NOT contains({0}, '\\') THEN encode({0}) ELSE " + invalid("22P02", to) + " END";
@@ -156,6 +160,14 @@ public final class Casts {
             case JSONB -> JavaFunction.JSONB_AT.sql("{0}");
             default -> throw unsupported(SqlType.TEXT, to);
         };
+    }
+
+    /** DuckDB reads a number that is too large for a float as an infinity, and one that is too small as zero. */
+    private static String inRange(String parsed, SqlType to) {
+        return "invoke(lambda parsed, written: CASE WHEN (isinf(parsed) OR parsed = 0)"
+                + " AND regexp_matches(written, '^[^eE]*[1-9]') THEN "
+                + Template.error("22003", "a number is out of range for type " + to) + " ELSE parsed END, " + parsed
+                + ", {0})";
     }
 
     private static String checked(String form, String code, SqlType to) {

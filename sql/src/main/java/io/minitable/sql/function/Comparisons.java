@@ -32,7 +32,12 @@ public final class Comparisons {
 
     public static List<Scalar> unify(Typing typing, String operator, List<Scalar> operands) {
         SqlType type = type(typing, operator, operands);
-        return operands.stream().map(operand -> typing.convert(operand, type)).toList();
+        List<PgType> kinds = Typing.kinds(operands);
+        // Beside a char(n), the trailing spaces of a literal or a varchar do not count either.
+        boolean padded = kinds.contains(PgType.BPCHAR) && !kinds.contains(PgType.TEXT) && !kinds.contains(PgType.NAME);
+        return operands.stream()
+                .map(operand -> typing.convert(padded ? typing.convert(operand, PgType.BPCHAR) : operand, type))
+                .toList();
     }
 
     public static SqlType type(Typing typing, String operator, List<Scalar> operands) {

@@ -42,7 +42,22 @@ final class LogicFunctions {
                                 + " AS INTEGER)")
                         .collect(joining(" + ")));
         // Only count(DISTINCT (a, b)) makes a row into a value, and for that any text that tells rows apart will do.
-        registry.defineLenient("row key(any...) text", call -> "CAST(row(" + call.join(", ") + ") AS VARCHAR)");
+        registry.defineLenient("row key(any...) text", LogicFunctions::rowKey);
+    }
+
+    /** Fields that are equal get the same text: 0 and -0, or a day and 24 hours. */
+    private static String rowKey(Invocation call) {
+        List<String> fields = comparable(call);
+        return IntStream.range(0, fields.size())
+                .mapToObj(index -> Template.fill(
+                        switch (call.argument(index).type().kind()) {
+                            case FLOAT4, FLOAT8 -> "CASE WHEN {0} = 0 THEN abs({0}) ELSE {0} END";
+                            case INTERVAL -> "epoch_us({0})";
+                            case BPCHAR -> "rtrim({0}, ' ')";
+                            default -> "{0}";
+                        },
+                        fields.get(index)))
+                .collect(joining(", ", "CAST(row(", ") AS VARCHAR)"));
     }
 
     private static String junction(Invocation call) {

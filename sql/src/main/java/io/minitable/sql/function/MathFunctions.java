@@ -13,6 +13,8 @@ final class MathFunctions {
     private static final String INTEGERS = " T=int2|int4|int8";
     private static final String FLOATS = " T=float4|float8";
 
+    private static final String RADIANS_PER_DEGREE = "1.7453292519943295e-2";
+
     private MathFunctions() {}
 
     static void register(Registry registry) {
@@ -56,8 +58,8 @@ final class MathFunctions {
                 "pi,random() float8",
                 "atan2(float8, float8) float8",
                 "ceil,floor,trunc,sqrt,cbrt,ln,sin,cos,tan,cot,asin,acos,atan,sinh,cosh,tanh,asinh(float8) float8");
-        registry.define(
-                "degrees,radians(float8) float8", call -> call.fill(FloatArithmetic.checked(call.name() + "({0})")));
+        registry.define("degrees(float8) float8", FloatArithmetic.checked("\"/\"({0}, " + RADIANS_PER_DEGREE + ")"));
+        registry.define("radians(float8) float8", FloatArithmetic.checked("({0} * " + RADIANS_PER_DEGREE + ")"));
         registry.define("round(float8) float8", "round_even({0}, 0)");
         registry.define("sign(float8) float8", "CAST(sign({0}) AS DOUBLE)");
         registry.define("log(float8) float8", "log10({0})");

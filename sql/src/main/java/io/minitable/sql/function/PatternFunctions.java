@@ -19,7 +19,11 @@ final class PatternFunctions {
                 "~*(text, text) bool", call -> Regex.of(call.text(1), "i").matches(call));
         for (String operator : List.of("~~", "~~*", "~", "~*")) {
             registry.expand(
-                    "!" + operator + "(text, text) bool",
+                    operator + "(bpchar, text) bool",
+                    (typing, arguments) ->
+                            typing.call(operator, TextFunctions.withPadding(arguments.getFirst()), arguments.getLast()));
+            registry.expand(
+                    "!" + operator + "(T, text) bool T=text|bpchar",
                     (typing, arguments) -> typing.call("not", typing.call(operator, arguments)));
         }
         rewriting(registry, "like_escape", PatternFunctions::withBackslashEscapes);

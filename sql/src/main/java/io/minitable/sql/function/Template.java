@@ -25,7 +25,7 @@ public final class Template {
     }
 
     /** SQL that fails with the SQLSTATE when it is evaluated. */
-    static String error(String code, String message) {
+    public static String error(String code, String message) {
         return "error(" + text(code + ": " + message) + ")";
     }
 

@@ -8,7 +8,7 @@ import io.minitable.sql.value.PgType;
 import java.util.List;
 
 /** Functions on text, and {@code gen_random_uuid}. */
-final class TextFunctions {
+public final class TextFunctions {
     /** DuckDB builds a padded or repeated string outside of its memory limit, so the size is checked first. */
     private static final int MAX_BUILT_BYTES = 1 << 16;
 
@@ -84,9 +84,10 @@ final class TextFunctions {
                 "length,char_length,character_length,bit_length,ascii(text) int4",
                 "strpos(text, text) int4",
                 "starts_with(text, text) bool");
+        registry.define("with padding(bpchar) text", "{0}");
         registry.alias("position(text, text) int4", "strpos");
         registry.alias("^@(text, text) bool", "starts_with");
-        registry.define("octet_length(text) int4", "strlen({0})");
+        registry.define("octet_length(T) int4 T=text|bpchar", "strlen({0})");
     }
 
     private static void pieces(Registry registry) {
@@ -161,8 +162,13 @@ final class TextFunctions {
 
     /** A value as a result column would show it, which for a boolean is not what its cast gives. */
     static Scalar output(Typing typing, Scalar value) {
-        Scalar text = typing.convert(value, SqlType.TEXT);
+        Scalar text = value.type().is(PgType.BPCHAR) ? withPadding(value) : typing.convert(value, SqlType.TEXT);
         return value.type().is(PgType.BOOL) ? typing.call("left", text, Scalars.integer(1)) : text;
+    }
+
+    /** A {@code char(n)} as text, with the spaces that a cast drops. */
+    public static Scalar withPadding(Scalar value) {
+        return Scalars.call("with padding", value);
     }
 
     /**

@@ -161,10 +161,17 @@ final class TimeFields {
     private static String calendarField(Invocation call, String field) {
         return switch (field) {
             case "year" -> YEAR;
-            case "dow", "isodow", "doy", "week", "quarter", "isoyear", "decade", "century", "millennium" ->
+            case "isoyear" -> YEAR.replace("year(", "isoyear(");
+            case "decade" -> roundedDown("year({1})", 10) + " // 10";
+            case "dow", "isodow", "doy", "week", "quarter", "century", "millennium" ->
                 "date_part('" + field + "', {1})";
             default -> throw unknownField(call);
         };
+    }
+
+    /** DuckDB divides toward zero, which is upward for the years before Christ. */
+    private static String roundedDown(String year, int multiple) {
+        return "((" + year + " + 1000000) // " + multiple + " * " + multiple + " - 1000000)";
     }
 
     /** Below a day the offset stays as it was, so the hour that autumn repeats makes two buckets. */
@@ -184,7 +191,9 @@ final class TimeFields {
         boolean interval = call.type().is(PgType.INTERVAL);
         if (!interval && (field.equals("century") || field.equals("millennium"))) {
             int years = field.equals("century") ? 100 : 1000;
-            return call.fill("make_timestamp((year({1}) - 1) // " + years + " * " + years + " + 1, 1, 1, 0, 0, 0)");
+            return call.fill("make_timestamp(" + roundedDown("year({1}) - 1", years) + " + 1, 1, 1, 0, 0, 0)");
+        } else if (!interval && field.equals("decade")) {
+            return call.fill("make_timestamp(" + roundedDown("year({1})", 10) + ", 1, 1, 0, 0, 0)");
         } else if (CLOCK_FIELDS.contains(field)
                 || field.matches("day|month|quarter|year|decade")
                 || (field.equals("week") && !interval)) {

@@ -199,10 +199,10 @@ final class TimeFunctions {
                 "make_timestamp(CAST(({0} - " + POSTGRES_EPOCH_MICROS / Micros.PER_SECOND + ") * 1e6 AS BIGINT) + "
                         + POSTGRES_EPOCH_MICROS + ")");
         registry.define("make_date(int4, int4, int4) date", "make_date(" + calendarYear() + ", {1}, {2})");
-        registry.same("make_time(int4, int4, float8) time");
+        registry.define("make_time(int4, int4, float8) time", "make_time({0}, {1}, " + wholeMicros("{2}") + ")");
         registry.define(
                 "make_timestamp(int4, int4, int4, int4, int4, float8) timestamp",
-                "make_timestamp(" + calendarYear() + ", {1}, {2}, {3}, {4}, {5})");
+                "make_timestamp(" + calendarYear() + ", {1}, {2}, {3}, {4}, " + wholeMicros("{5}") + ")");
         registry.expand(
                 "make_timestamptz(int4, int4, int4, int4, int4, float8) timestamptz",
                 (typing, arguments) -> typing.convert(typing.call("make_timestamp", arguments), SqlType.TIMESTAMPTZ));
@@ -210,6 +210,11 @@ final class TimeFunctions {
                 "make_timestamptz(int4, int4, int4, int4, int4, float8, text) timestamptz",
                 (typing, arguments) -> typing.call(
                         "timezone", arguments.getLast(), typing.call("make_timestamp", arguments.subList(0, 6))));
+    }
+
+    /** Half a microsecond goes to the even one. */
+    private static String wholeMicros(String seconds) {
+        return "\"/\"(round_even(" + seconds + " * 1e6, 0), 1e6)";
     }
 
     /** PostgreSQL has no year 0, and its year -1 is DuckDB's 0. */

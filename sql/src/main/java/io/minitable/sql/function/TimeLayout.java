@@ -32,9 +32,9 @@ final class TimeLayout {
             Map.entry("SS", new Digits("second({0})", 2, "%S")),
             Map.entry("MS", new Digits("millisecond({0}) % 1000", 3, "%g")),
             Map.entry("US", new Digits("microsecond({0}) % 1000000", 6, "%f")),
-            Map.entry("YYYY", new Digits("year({0})", 4, "%Y")),
-            Map.entry("YY", new Digits("year({0}) % 100", 2, "")),
-            Map.entry("IYYY", new Digits("isoyear({0})", 4, "%G")),
+            Map.entry("YYYY", new Digits(inEra("year({0})"), 4, "%Y")),
+            Map.entry("YY", new Digits(inEra("year({0})") + " % 100", 2, "")),
+            Map.entry("IYYY", new Digits(inEra("isoyear({0})"), 4, "%G")),
             Map.entry("MM", new Digits("month({0})", 2, "%m")),
             Map.entry("DDD", new Digits("dayofyear({0})", 3, "%j")),
             Map.entry("DD", new Digits("day({0})", 2, "%d")),
@@ -85,12 +85,24 @@ final class TimeLayout {
             }
             codes.append(code(part));
         }
-        return codes.isEmpty()
-                ? format(call, _ -> true)
-                : call.fill("strftime({0}, " + Template.text(codes.toString()) + ")");
+        String pieces = template(call, _ -> true);
+        return call.fill(
+                codes.isEmpty()
+                        ? pieces
+                        : "CASE WHEN {0} < DATE '0001-01-01' THEN " + pieces + " ELSE strftime({0}, "
+                                + Template.text(codes.toString()) + ") END");
+    }
+
+    /** DuckDB's year 0 is 1 BC. */
+    private static String inEra(String year) {
+        return "greatest(" + year + ", 1 - " + year + ")";
     }
 
     private static String format(Invocation call, Predicate<String> allowed) {
+        return call.fill(template(call, allowed));
+    }
+
+    private static String template(Invocation call, Predicate<String> allowed) {
         StringJoiner pieces = new StringJoiner(" || ", "CASE WHEN {0} IS NOT NULL THEN ", " END")
                 .setEmptyValue("CAST(NULL AS VARCHAR)");
         for (Matcher part = PART.matcher(call.text(1)); part.find(); ) {
@@ -103,7 +115,7 @@ final class TimeLayout {
                             ? Template.text(plainText(part))
                             : formatted(field, part.group("fill") == null, part.group("ordinal")));
         }
-        return call.fill(pieces.toString());
+        return pieces.toString();
     }
 
     private static String plainText(Matcher part) {

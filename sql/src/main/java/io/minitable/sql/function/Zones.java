@@ -32,8 +32,8 @@ final class Zones {
                         + " ELSE error('0A000: a computed time zone must be a name such as Europe/Paris, not ' || left({0}, 100)) END");
         registry.define(
                 "has offset(text) bool",
-                "regexp_full_match({0}, " + Template.text(Casts.ISO_TIMESTAMP + Casts.ISO_OFFSET) + ")");
-        registry.define("parse instant(text) timestamptz", "timezone('UTC', CAST({0} AS TIMESTAMPTZ))");
+                "regexp_full_match({0}, " + Template.text(Casts.ISO_TIMESTAMP + Casts.ISO_OFFSET + "\\s*") + ")");
+        registry.define("parse instant(text) timestamptz", "timezone('UTC', CAST(regexp_replace({0}, '\\s+$', '') AS TIMESTAMPTZ))");
         registry.expand(
                 "timezone(T, timestamptz) timestamp T=text|interval",
                 (_, arguments) -> atZone(arguments, SqlType.TIMESTAMP));

@@ -27,6 +27,9 @@ final class Lexer {
     private final Matcher matcher;
     private int position;
 
+    /** Where the token or comment that is being read starts. */
+    private int readingFrom;
+
     Lexer(String text) {
         this.text = text;
         this.matcher = NUMBER.matcher(text);
@@ -55,6 +58,10 @@ final class Lexer {
         return token(Kind.PUNCTUATION, text.substring(start, position), start);
     }
 
+    private SyntaxError error(String message) {
+        return new SyntaxError(message, text, readingFrom);
+    }
+
     private Token token(Kind kind, String value, int start) {
         return new Token(kind, value, start, position);
     }
@@ -72,6 +79,7 @@ final class Lexer {
 
     private void skipSpaceAndComments() {
         while (true) {
+            readingFrom = position;
             if (" \t\n\r\f\013".indexOf(at(position)) >= 0) {
                 position++;
             } else if (text.startsWith("--", position)) {
@@ -90,7 +98,7 @@ final class Lexer {
         int depth = 0;
         do {
             if (position >= text.length()) {
-                throw Errors.syntax("unterminated /* comment");
+                throw error("unterminated /* comment");
             }
             int change = text.startsWith("/*", position) ? 1 : text.startsWith("*/", position) ? -1 : 0;
             depth += change;
@@ -129,7 +137,7 @@ final class Lexer {
     private Token quotedName(int start) {
         String name = quoted('"');
         if (name.isEmpty()) {
-            throw Errors.syntax("zero-length delimited identifier");
+            throw error("zero-length delimited identifier");
         }
         return token(Kind.QUOTED_NAME, truncate(name), start);
     }
@@ -148,7 +156,7 @@ final class Lexer {
         while (true) {
             int close = text.indexOf(quote, position);
             if (close < 0) {
-                throw Errors.syntax("unterminated quoted " + (quote == '"' ? "identifier" : "string"));
+                throw error("unterminated quoted " + (quote == '"' ? "identifier" : "string"));
             }
             value.append(text, position, close);
             position = close + 1;
@@ -182,12 +190,12 @@ final class Lexer {
                 return Utf8.decode(bytes.toByteArray());
             }
         }
-        throw Errors.syntax("unterminated quoted string");
+        throw error("unterminated quoted string");
     }
 
     private void appendEscape(ByteArrayOutputStream bytes, StringBuilder pending) {
         if (!take(ESCAPE)) {
-            throw Errors.syntax("invalid escape in string");
+            throw error("invalid escape in string");
         }
         String escape = matcher.group().substring(1);
         if (matcher.start(1) >= 0 || matcher.start(2) >= 0) {
@@ -200,15 +208,15 @@ final class Lexer {
         } else {
             int codePoint = Integer.parseUnsignedInt(escape.substring(1), 16);
             if (!Character.isValidCodePoint(codePoint)) {
-                throw Errors.syntax("invalid Unicode escape value");
+                throw error("invalid Unicode escape value");
             }
             pending.appendCodePoint(codePoint);
         }
     }
 
-    private static void flush(ByteArrayOutputStream bytes, StringBuilder pending) {
+    private void flush(ByteArrayOutputStream bytes, StringBuilder pending) {
         if (!UTF_8.newEncoder().canEncode(pending)) {
-            throw Errors.syntax("invalid Unicode surrogate pair");
+            throw error("invalid Unicode surrogate pair");
         }
         bytes.writeBytes(pending.toString().getBytes(UTF_8));
         pending.setLength(0);
@@ -220,7 +228,7 @@ final class Lexer {
         }
         int close = take(DOLLAR_QUOTE) ? text.indexOf(matcher.group(), position) : -1;
         if (close < 0) {
-            throw Errors.syntax("unterminated dollar-quoted string");
+            throw error("unterminated dollar-quoted string");
         }
         String value = text.substring(position, close);
         position = close + matcher.group().length();
@@ -237,7 +245,7 @@ final class Lexer {
             default -> 10;
         };
         if (isNameStart(at(position)) || written.endsWith("_") || written.contains("__")) {
-            throw Errors.syntax("trailing junk after numeric literal");
+            throw error("trailing junk after numeric literal");
         }
         return token(Kind.NUMBER, radix == 10 ? digits : new BigInteger(digits.substring(2), radix).toString(), start);
     }

@@ -2,6 +2,7 @@ package io.minitable.sql.parse;
 
 import io.minitable.core.SqlState;
 import io.minitable.sql.parse.Token.Kind;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Query;
@@ -74,20 +75,29 @@ public final class Parser {
     }
 
     public static Query parseQuery(String text) {
-        return whole(text, parser -> parser.queries.query());
+        return fragment(text, parser -> parser.queries.query());
     }
 
     public static Expression parseExpression(String text) {
-        return whole(text, parser -> parser.queries.expressions().expression());
+        return fragment(text, parser -> parser.queries.expressions().expression());
     }
 
     /** A possibly qualified and quoted name, as in {@code 'public."Docs"'::regclass}. */
     public static Name parseName(String text) {
-        return whole(text, parser -> Tokens.name(parser.tokens.dottedAfter(parser.tokens.label())));
+        return fragment(text, parser -> Tokens.name(parser.tokens.dottedAfter(parser.tokens.label())));
     }
 
     public static TypeName parseType(String text) {
-        return whole(text, parser -> TypeParser.parse(parser.tokens));
+        return fragment(text, parser -> TypeParser.parse(parser.tokens));
+    }
+
+    /** A position in this text would point at the wrong place in the client's statement. */
+    private static <T> T fragment(String text, Function<Parser, T> rule) {
+        try {
+            return whole(text, rule);
+        } catch (SyntaxError error) {
+            throw Errors.syntax(error.getMessage());
+        }
     }
 
     private static <T> T whole(String text, Function<Parser, T> rule) {

@@ -199,9 +199,9 @@ final class Tokens {
 
     MinitableException unexpected(Token token) {
         String written = text.substring(token.start(), Math.min(token.end(), token.start() + MAX_QUOTED_CHARACTERS));
-        return Errors.syntax(
+        return new SyntaxError(
                 token.kind() == Kind.END
                         ? "syntax error at end of input"
-                        : "syntax error at or near \"" + written + "\"");
+                        : "syntax error at or near \"" + written + "\"", text, token.start());
     }
 }
