@@ -242,7 +242,7 @@ class SameAsPostgresTest {
     void aNumericInFloatingPointIsNotRoundedToDigitsThatItLacks(String value) throws SQLException {
         assertThat(ask(Reading.SOURCE, List.of("select " + value + " from mixed group by id")))
                 .singleElement()
-                .satisfies(outcome -> assertThat(outcome.actual.error()).hasMessageContaining("has only 15 digits"));
+                .satisfies(outcome -> assertThat(outcome.actual.error().getMessage()).contains("has only 15 digits"));
     }
 
     @Test

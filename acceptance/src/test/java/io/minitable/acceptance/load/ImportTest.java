@@ -155,6 +155,7 @@ class ImportTest {
             page_title | {'x': 'nan'::DOUBLE, 'y': [1.5, '-inf'::DOUBLE]} | ``         | {"x":"NaN","y":[1.5,"-Infinity"]}
             score      | 1.234::DOUBLE                        | --decimal-comma        | 1.234
             score      | '1.234'                              | --decimal-comma        | 1234
+            status     | 134217744::FLOAT                     | ``                     | 134217744
             status     | 12.000::DECIMAL(9,3)                 | --decimal-comma        | 12
             seen       | TIMESTAMPTZ '2023-11-14 22:13:00+00' | --time-zone Asia/Tokyo | 2023-11-15
             seen       | TIMESTAMPTZ '2023-11-14 02:13:00+00' | --time-zone -3.5       | 2023-11-13

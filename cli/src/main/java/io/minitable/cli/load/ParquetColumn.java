@@ -88,6 +88,10 @@ record ParquetColumn(String name, String type, long decimalDigits, Value.Kind ki
                 default -> text;
             };
         }
+        if (type.equals("FLOAT") && (targetType == Types.INTEGER || targetType == Types.BIGINT)) {
+            // Its own text has only the digits that tell it from other floats.
+            return "CAST(CAST(" + column + " AS DOUBLE) AS VARCHAR)";
+        }
         String text = "CAST(" + column + " AS VARCHAR)";
         return type.matches("DATE|TIMESTAMP.*") ? "regexp_replace(" + text + ", ' \\(BC\\)(.*)', '\\1 BC')" : text;
     }

@@ -31,6 +31,7 @@ final class DelimitedReader implements RowReader {
     private int rowBytes;
     private long line;
     private long lineBreaks;
+    private boolean endsLinesWithCarriageReturn;
 
     DelimitedReader(ByteSource in, CopyOptions options, List<String> columns) {
         this.in = in;
@@ -60,11 +61,26 @@ final class DelimitedReader implements RowReader {
             defaulted.set(fields.size(), defaultText != null && raw.is(defaultText));
             fields.add(isNull(fields.size()) ? null : meant.copy());
         } while (ending == options.delimiter() && fields.size() <= Short.MAX_VALUE);
-        if (ending == '\r') {
-            in.skip('\n');
+        if (ending == '\r' || ending == '\n') {
+            endLine(ending == '\r');
         }
         lineBreaks++;
         return fields;
+    }
+
+    /** A lone carriage return among other line endings belongs to a value, which it would cut in two. */
+    private void endLine(boolean atCarriageReturn) {
+        boolean lone = atCarriageReturn && in.peek() != '\n';
+        if (atCarriageReturn) {
+            in.skip('\n');
+        }
+        if (line == 1) {
+            endsLinesWithCarriageReturn = lone;
+        } else if (lone != endsLinesWithCarriageReturn) {
+            throw CopyOptions.BAD_FORMAT.error(
+                    "a lone carriage return is mixed with other line endings",
+                    "If it is part of a value, write it as \\r, or in CSV quote the value.");
+        }
     }
 
     /** PostgreSQL ignores whatever follows the marker, which would lose rows without a word. */

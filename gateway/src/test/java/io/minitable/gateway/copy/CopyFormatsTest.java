@@ -77,6 +77,14 @@ class CopyFormatsTest {
     }
 
     @Test
+    void aStrayCarriageReturnMakesNoRow() {
+        assertThat(read("a\rb\r", TEXT)).containsExactly(List.of("a"), List.of("b"));
+        assertThat(read("a\r\nb\n", TEXT)).containsExactly(List.of("a"), List.of("b"));
+        assertThatThrownBy(() -> read("a\nb\rc\n", TEXT)).hasMessageContaining("lone carriage return");
+        assertThatThrownBy(() -> read("a\rb\nc\n", CSV)).hasMessageContaining("lone carriage return");
+    }
+
+    @Test
     void textEscapesAreResolved() {
         assertThat(read("\\101\\x42\\q\t\\\\N\n\\.\n", TEXT)).containsExactly(List.of("ABq", "\\N"));
     }
