@@ -48,6 +48,7 @@ specification that it was built to. None of them is in this repository.
 - [Which parser](sql-parser.md)
 - [The PostgreSQL protocol and catalogs](sql-protocol.md)
 - [PostgreSQL's answers from DuckDB](postgres-answers-from-duckdb.md)
+- [Exact SQL and import: right, or refused](right-or-refused.md)
 - [What runs on a shard, and what on the gateway](query-splitting.md)
 - [Intervals that hold on skewed data](intervals.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)

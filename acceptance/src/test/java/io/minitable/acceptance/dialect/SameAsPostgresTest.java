@@ -223,8 +223,8 @@ class SameAsPostgresTest {
 
     @Test
     void aSyntaxErrorPointsAtTheSameCharacter() throws SQLException {
-        List<String> mistakes =
-                List.of("select '😀', 1 from from", "select 1;\nselect (2", "select 1, 12abc", "select 'a b c'::regclass");
+        List<String> mistakes = List.of(
+                "select '😀', 1 from from", "select 1;\nselect (2", "select 1, 12abc", "select 'a b c'::regclass");
         List<Outcome> outcomes = ask(Reading.SOURCE, mistakes).toList();
 
         assertThat(outcomes.subList(0, 3))
@@ -238,11 +238,13 @@ class SameAsPostgresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"round(ln(abs(w) + 2), 20)", "round(sum(b / 3.0), 2)", "(2::numeric ^ (id % 63) + 1)::bigint"})
+    @ValueSource(
+            strings = {"round(ln(abs(w) + 2), 20)", "round(sum(b / 3.0), 2)", "(2::numeric ^ (id % 63) + 1)::bigint"})
     void aNumericInFloatingPointIsNotRoundedToDigitsThatItLacks(String value) throws SQLException {
         assertThat(ask(Reading.SOURCE, List.of("select " + value + " from mixed group by id")))
                 .singleElement()
-                .satisfies(outcome -> assertThat(outcome.actual.error().getMessage()).contains("has only 15 digits"));
+                .satisfies(outcome ->
+                        assertThat(outcome.actual.error().getMessage()).contains("has only 15 digits"));
     }
 
     @Test

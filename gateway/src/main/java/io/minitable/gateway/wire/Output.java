@@ -3,8 +3,8 @@ package io.minitable.gateway.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.core.MinitableException;
-import io.minitable.sql.parse.SyntaxError;
 import io.minitable.core.SqlState;
+import io.minitable.sql.parse.SyntaxError;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;

@@ -3,14 +3,14 @@ package io.minitable.sql.bind;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.syntax.Errors;
-import io.minitable.sql.value.Interval;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import java.util.List;
 

@@ -52,9 +52,7 @@ final class CompareExactly {
         } else if (!(operator instanceof SetOperation)
                 && operator.scalars().stream()
                         .noneMatch(scalar -> Scalars.contains(
-                                scalar,
-                                part -> part.type().is(PgType.NUMERIC)
-                                        || needsKey(part.type())))) {
+                                scalar, part -> part.type().is(PgType.NUMERIC) || needsKey(part.type())))) {
             return operator;
         }
         var source = new RecipeSource(variables, rowsOf(operator));

@@ -89,7 +89,9 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
         Scalar value = call.arguments().getFirst();
         Scalar layout = call.arguments().getLast();
         if (source.recipe(value).isEmpty() && !isOfFloat(value) && layout instanceof Constant(String written, var _)) {
-            value = certainTo(value, written.replaceFirst("^[^.dD]*", "").replaceAll("[^09]", "").length());
+            value = certainTo(
+                    value,
+                    written.replaceFirst("^[^.dD]*", "").replaceAll("[^09]", "").length());
         }
         Scalar cut = Scalars.call("trunc", value, Scalars.integer(LAYOUT_SCALE));
         return Scalars.call("to_char", source.recipe(value).isEmpty() ? cut : apply(cut), layout);

@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -19,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import io.minitable.sql.function.Scalars;
 
 /**
  * Refuses text that would have other trailing zeros than PostgreSQL's. Where numerics of mixed scales go through an array,
@@ -54,7 +54,8 @@ final class LostScales {
         List<Binding> bindings = switch (operator) {
             case Relation.Project project -> project.bindings();
             case Relation.Aggregation groups ->
-                Stream.concat(groups.keys().stream(), groups.aggregates().stream()).toList();
+                Stream.concat(groups.keys().stream(), groups.aggregates().stream())
+                        .toList();
             case Relation.Windowing windowing -> windowing.windows();
             case Relation.Unnest unnest -> unnest.arrays();
             default -> List.of();
@@ -71,8 +72,8 @@ final class LostScales {
             for (int position = 0; position < operator.columns().size(); position++) {
                 Variable column = operator.columns().get(position);
                 Variable given = side.columns().get(position);
-                boolean yieldsValues =
-                        operator instanceof Relation.Recursion || side.equals(operator.inputs().getFirst());
+                boolean yieldsValues = operator instanceof Relation.Recursion
+                        || side.equals(operator.inputs().getFirst());
                 if (lost.contains(given)
                         || (!isUnion && yieldsValues && isMixed(given, side) && !isMixed(column, operator))) {
                     lost.add(column);
@@ -82,9 +83,12 @@ final class LostScales {
     }
 
     private boolean isWrongText(Scalar part, Relation rows) {
-        PgType kind = part.type().kind().isArray() ? part.type().kind().element() : part.type().kind();
+        PgType kind = part.type().kind().isArray()
+                ? part.type().kind().element()
+                : part.type().kind();
         boolean isText = Coercions.isString(kind) || kind == PgType.JSON || kind == PgType.JSONB;
-        boolean spellsDigits = part instanceof Scalar.Cast || part instanceof Scalar.Raw
+        boolean spellsDigits = part instanceof Scalar.Cast
+                || part instanceof Scalar.Raw
                 || (part instanceof Call call && !call.name().equals("to_char"));
         return isText && spellsDigits && part.children().stream().anyMatch(child -> isLost(child, rows));
     }
@@ -105,7 +109,8 @@ final class LostScales {
             }
             case Scalar.Window window -> isLost(window.function(), rows);
             case Call call when ROUNDING.contains(call.name()) -> false;
-            case Call series when series.name().equals("generate_series") -> {
+            case Call series
+            when series.name().equals("generate_series") -> {
                 Scalar start = series.arguments().getFirst();
                 yield start.type().scale() != number.scale() || isMixed(start, rows);
             }

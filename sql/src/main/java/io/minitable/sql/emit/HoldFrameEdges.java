@@ -40,7 +40,8 @@ final class HoldFrameEdges {
         Windowing held = windowing.map(input -> input, window -> edges.held((Window) window));
         return edges.furthestEdges.isEmpty()
                 ? operator
-                : Widening.hidden(operator, new Windowing(new Windowing(held.input(), edges.furthestEdges), held.windows()));
+                : Widening.hidden(
+                        operator, new Windowing(new Windowing(held.input(), edges.furthestEdges), held.windows()));
     }
 
     private Window held(Window window) {

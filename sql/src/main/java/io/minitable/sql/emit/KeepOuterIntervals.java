@@ -10,9 +10,9 @@ import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.LinkedHashMap;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Hands an outer interval to a correlated subquery as text. DuckDB runs the subquery once for outer values that are equal,
@@ -57,13 +57,18 @@ final class KeepOuterIntervals {
             }
             Binding text = texts.computeIfAbsent(
                     interval,
-                    _ -> variables.bind("text", new Scalar.Raw("CAST({0} AS VARCHAR)", List.of(interval), SqlType.TEXT)));
+                    _ -> variables.bind(
+                            "text", new Scalar.Raw("CAST({0} AS VARCHAR)", List.of(interval), SqlType.TEXT)));
             return new Scalar.Raw("CAST({0} AS INTERVAL)", List.of(text.variable()), interval.type());
         });
     }
 
     private Relation withTexts(Relation input) {
         return Widening.with(
-                input, input.columns().stream().filter(texts::containsKey).map(texts::get).toList());
+                input,
+                input.columns().stream()
+                        .filter(texts::containsKey)
+                        .map(texts::get)
+                        .toList());
     }
 }

@@ -70,7 +70,8 @@ final class AggregateFunctions {
     private static String nthValue(Invocation call) {
         String place = "CASE WHEN {0} <= 0 THEN "
                 + Template.error("22016", "argument of nth_value must be greater than zero") + " ELSE {0} END";
-        return "nth_value(" + call.sql().getFirst() + ", " + Template.fill(place, call.sql().getLast());
+        return "nth_value(" + call.sql().getFirst() + ", "
+                + Template.fill(place, call.sql().getLast());
     }
 
     private static void sums(Registry registry) {

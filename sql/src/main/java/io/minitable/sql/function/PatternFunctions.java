@@ -20,8 +20,8 @@ final class PatternFunctions {
         for (String operator : List.of("~~", "~~*", "~", "~*")) {
             registry.expand(
                     operator + "(bpchar, text) bool",
-                    (typing, arguments) ->
-                            typing.call(operator, TextFunctions.withPadding(arguments.getFirst()), arguments.getLast()));
+                    (typing, arguments) -> typing.call(
+                            operator, TextFunctions.withPadding(arguments.getFirst()), arguments.getLast()));
             registry.expand(
                     "!" + operator + "(T, text) bool T=text|bpchar",
                     (typing, arguments) -> typing.call("not", typing.call(operator, arguments)));

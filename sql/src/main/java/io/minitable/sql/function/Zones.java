@@ -33,7 +33,9 @@ final class Zones {
         registry.define(
                 "has offset(text) bool",
                 "regexp_full_match({0}, " + Template.text(Casts.ISO_TIMESTAMP + Casts.ISO_OFFSET + "\\s*") + ")");
-        registry.define("parse instant(text) timestamptz", "timezone('UTC', CAST(regexp_replace({0}, '\\s+$', '') AS TIMESTAMPTZ))");
+        registry.define(
+                "parse instant(text) timestamptz",
+                "timezone('UTC', CAST(regexp_replace({0}, '\\s+$', '') AS TIMESTAMPTZ))");
         registry.expand(
                 "timezone(T, timestamptz) timestamp T=text|interval",
                 (_, arguments) -> atZone(arguments, SqlType.TIMESTAMP));

@@ -202,6 +202,8 @@ final class Tokens {
         return new SyntaxError(
                 token.kind() == Kind.END
                         ? "syntax error at end of input"
-                        : "syntax error at or near \"" + written + "\"", text, token.start());
+                        : "syntax error at or near \"" + written + "\"",
+                text,
+                token.start());
     }
 }
