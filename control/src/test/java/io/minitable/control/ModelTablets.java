@@ -94,6 +94,10 @@ final class ModelTablets {
         final VirtualProcess process;
         final Set<Long> replicas;
         final Set<Long> setAside = new LinkedHashSet<>();
+
+        /** The replicas that wait for a snapshot. */
+        final Set<Long> empty = new HashSet<>();
+
         long latencyMicros = 1_000;
         boolean diskFull;
         private final ControllerChannel controllers;
@@ -243,10 +247,10 @@ final class ModelTablets {
                     });
         }
 
-        private static TabletReplicaReport replicaReport(Group group) {
+        private TabletReplicaReport replicaReport(Group group) {
             return TabletReplicaReport.newBuilder()
                     .setTabletId(group.tablet.getTabletId())
-                    .setTableId(group.tablet.getTableId())
+                    .setTableId(empty.contains(group.tablet.getTabletId()) ? 0 : group.tablet.getTableId())
                     .setCondition(
                             group.leaderId == 0
                                     ? ReplicaCondition.REPLICA_LEADERLESS

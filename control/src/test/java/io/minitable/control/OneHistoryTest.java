@@ -10,6 +10,7 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SqlRole;
@@ -171,11 +172,62 @@ class OneHistoryTest {
         lost.forEach(Node::crash);
 
         cluster.assertRefused(client.forceTablet(id, false), SqlState.NOT_IN_PREREQUISITE_STATE);
-        assertThat(tabletIds()).containsExactly(id);
+        assertThat(cluster.tablets())
+                .singleElement()
+                .extracting(TabletListing::getDetail)
+                .asString()
+                .endsWith("force_tablet(" + id + ", accept_data_loss => true, accept_empty => true)");
         cluster.await(client.forceTablet(id, true));
         lost.forEach(Node::restart);
 
         cluster.runUntil(() -> lost.stream().allMatch(node -> setAsideOn(node).equals(Set.of(id))));
+    }
+
+    @Test
+    void controllersThatAForceLeftBehindStopWhenTheyElectALeaderOfTheirOwn() {
+        cluster.createTable("docs", 1);
+        cluster.runSeconds(5);
+        List<String> halts = new ArrayList<>();
+        for (String name : List.of("c2", "c3")) {
+            cluster.node(name).process.onHalt((reason, _) -> halts.add(reason));
+            cluster.nodes.keySet().stream()
+                    .filter(other -> !List.of("c2", "c3").contains(other))
+                    .forEach(other -> cluster.world.network().cut(name, other));
+        }
+        cluster.node("c1").crash();
+        cluster.settings.put("controller.force_recovery", "c1@1");
+        cluster.node("c1").restart();
+        cluster.runSeconds(15);
+        cluster.createTable("later", 1);
+
+        // The two that were left behind go on hearing nothing of c1's group.
+        cluster.world
+                .network()
+                .hold(packet -> packet.message() instanceof GroupBatch
+                        && (packet.from().equals("c1") || packet.to().equals("c1")));
+        cluster.world.network().heal();
+        cluster.runSeconds(30);
+
+        assertThat(halts).singleElement().asString().contains("were forced");
+        assertThat(cluster.leader().name()).isEqualTo("c1");
+        assertThat(catalog().tables()).hasSize(2);
+    }
+
+    @Test
+    void aReplicaWithoutDataIsRemovedOnceItsTabletHasEndedAndNoSooner() {
+        cluster.createTable("docs", 1);
+        long id = tabletIds().getFirst();
+        ModelTablets.Server server = cluster.model.servers.get(
+                cluster.tablets().getFirst().getRoute().getReplicas(2).getId());
+        server.empty.add(id);
+        cluster.runSeconds(5);
+        assertThat(server.replicas).contains(id);
+        cluster.await(client.dropTable("docs"));
+        cluster.runUntil(() -> replicasHeld() == 0);
+
+        server.replicas.add(id);
+
+        cluster.runUntil(() -> replicasHeld() == 0);
     }
 
     /** Returns what stops all the controllers, and starts them from their disks as they are now. */

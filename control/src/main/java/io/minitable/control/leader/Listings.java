@@ -9,14 +9,18 @@ import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.ListTabletsResponse;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletRoute;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes tablets and nodes: routes for clients, and listings for people. */
@@ -86,7 +90,8 @@ final class Listings {
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
                 .setState(state(table, entry))
-                .setDetail(String.join("; ", troubles(tablet)))
+                .setDetail(Stream.concat(troubles(table, tablet).stream(), remedy(entry).stream())
+                        .collect(Collectors.joining("; ")))
                 .build();
     }
 
@@ -102,16 +107,46 @@ final class Listings {
             return "moving";
         }
         boolean whole = tablet.getVotersCount() >= term.settings().tabletReplicas()
-                && troubles(tablet).isEmpty();
+                && troubles(table, tablet).isEmpty();
         return whole ? "ready" : "degraded";
     }
 
     /** A full disk is shown to people, but must not hold up the moves that would relieve it. */
-    private List<String> troubles(TabletDescriptor tablet) {
+    private List<String> troubles(TableTablets table, TabletDescriptor tablet) {
         Stream<String> full = tablet.getVotersList().stream()
                 .filter(voter -> nodes.isUp(voter.getId()) && nodes.room(voter.getId()) == Server.Room.NONE)
                 .map(voter -> voter.getName() + " has a full disk");
-        return Stream.concat(tablets.troubles(tablet).stream(), full).toList();
+        List<String> troubles = new ArrayList<>(tablets.troubles(tablet));
+        full.forEach(troubles::add);
+        if (table.isFollowedByGap(tablet)) {
+            troubles.add("the keys from (" + Key.from(tablet.getKeys().getEnd())
+                    + ") on are in a tablet that no leader has reported");
+        }
+        return troubles;
+    }
+
+    /** What ends the block of a tablet that has had a leader and has none. */
+    private Optional<String> remedy(TabletEntry entry) {
+        TabletDescriptor tablet = entry.getTablet();
+        if ((!entry.getStarted() && entry.getPredecessorId() == 0)
+                || tablets.leader(tablet).isPresent()) {
+            return Optional.empty();
+        }
+        List<NodeRef> down = tablet.getVotersList().stream()
+                .filter(voter -> !nodes.isUp(voter.getId()))
+                .toList();
+        boolean hasSurvivor = tablet.getVotersList().stream()
+                .filter(voter -> !down.contains(voter))
+                .flatMap(voter -> tablets.replica(voter.getId(), tablet.getTabletId()).stream())
+                .anyMatch(replica -> replica.getTableId() != 0);
+        return Optional.of("%s, CALL minitable.force_tablet(%d, accept_data_loss => true%s)"
+                .formatted(
+                        down.isEmpty()
+                                ? "if this lasts"
+                                : "start " + String.join(" and ", TabletChanges.names(down))
+                                        + " or, if that data is lost for good",
+                        tablet.getTabletId(),
+                        hasSurvivor ? "" : ", accept_empty => true"));
     }
 
     CompletableFuture<ListNodesResponse> nodes() {

@@ -151,7 +151,15 @@ final class TableLifecycle {
         if (nodes.isUp(node.getId())) {
             for (TabletReplicaReport replica : inventory.replicas().values()) {
                 Optional<TableTablets> table = term.directory().table(replica.getTableId());
-                if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
+                if (replica.getTableId() == 0 && hasEnded(replica.getTabletId())) {
+                    commands.send(
+                            node,
+                            TabletAdminMethods.ABANDON,
+                            AbandonReplicaRequest.newBuilder()
+                                    .setTabletId(replica.getTabletId())
+                                    .setOnlyIfEmpty(true)
+                                    .build());
+                } else if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
                     deletion(node.getId(), replica)
                             .ifPresent(request -> commands.send(node, TabletAdminMethods.DELETE_REPLICA, request));
                 } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
@@ -183,6 +191,19 @@ final class TableLifecycle {
                         .setTabletId(tabletId)
                         .setCurrent(tablet)
                         .build());
+    }
+
+    /** For a replica without data, which cannot say whose it is: whether no table has the tablet, or may yet get it. */
+    private boolean hasEnded(long tabletId) {
+        if (term.directory().tablet(tabletId).isPresent()) {
+            return false;
+        }
+        Catalog catalog = term.state().catalog();
+        return term.directory().tables().stream().anyMatch(table -> table.hasAbandoned(tabletId))
+                || (tabletId < term.state().nextId()
+                        && !catalog.isForgotten(tabletId)
+                        && catalog.state().getKeptTablesCount() == 0
+                        && term.directory().tables().stream().noneMatch(table -> table.mayHaveUnreported(tabletId)));
     }
 
     /** Only a table that this history made, and no longer has, is known to have been dropped. */

@@ -67,6 +67,18 @@ public final class TableTablets {
         return abandoned.getOrDefault(tabletId, 0L);
     }
 
+    /** Whether a split may have made a tablet of this id that nobody has reported. */
+    public boolean mayHaveUnreported(long tabletId) {
+        return byStart.values().stream()
+                .anyMatch(entry -> isFollowedByGap(entry.getTablet())
+                        || entry.getPlannedSplitsList().stream().anyMatch(split -> split.getChildId() == tabletId));
+    }
+
+    /** Whether the tablet has given its last keys to one that the directory does not know. */
+    public boolean isFollowedByGap(TabletDescriptor tablet) {
+        return !Messages.range(tablet.getKeys()).encloses(Messages.range(rangeOf(tablet)));
+    }
+
     /** Whether a tablet has yet to be made from a replica of this abandoned one. */
     public boolean awaitsSuccessorOf(long tabletId) {
         return byStart.values().stream().anyMatch(entry -> !entry.getStarted() && entry.getPredecessorId() == tabletId);

@@ -72,7 +72,13 @@ public final class Abandonments {
 
     public void begin(AbandonReplicaRequest request) {
         Replica replica = replicas.serving(request.getTabletId());
-        if (replica == null || !keeper.canWrite()) {
+        if (!keeper.canWrite()) {
+            return;
+        }
+        if (request.getOnlyIfEmpty() && replicas.all().stream().noneMatch(held -> held.id() == request.getTabletId())) {
+            host.withdraw(request.getTabletId(), Futures::done);
+        }
+        if (replica == null || request.getOnlyIfEmpty()) {
             return;
         }
         if (request.hasSuccessor()
