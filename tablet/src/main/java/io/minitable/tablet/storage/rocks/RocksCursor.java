@@ -96,7 +96,7 @@ final class RocksCursor implements StoreCursor {
     }
 
     private RocksIterator open() {
-        if (!iterator.isOwningHandle()) {
+        if (isClosed()) {
             throw new StoreException(StoreException.Kind.CLOSED, "the cursor was closed", null);
         }
         return iterator;
@@ -111,6 +111,10 @@ final class RocksCursor implements StoreCursor {
                 throw database.translate(e);
             }
         }
+    }
+
+    boolean isClosed() {
+        return !iterator.isOwningHandle();
     }
 
     @Override

@@ -17,7 +17,7 @@ final class RocksSnapshot implements StoreSnapshot {
     private final RocksDatabase database;
     private final Snapshot snapshot;
     private final Runnable release;
-    private final List<StoreCursor> cursors = new ArrayList<>();
+    private final List<RocksCursor> cursors = new ArrayList<>();
     private volatile boolean closed;
 
     RocksSnapshot(RocksDatabase database, RocksDB rocks) {
@@ -40,7 +40,9 @@ final class RocksSnapshot implements StoreSnapshot {
     @Override
     public synchronized StoreCursor cursor(Span span) {
         requireOpen();
-        StoreCursor cursor = RocksCursor.open(database, snapshot, span);
+        // A pinned snapshot may be read any number of times.
+        cursors.removeIf(RocksCursor::isClosed);
+        RocksCursor cursor = RocksCursor.open(database, snapshot, span);
         cursors.add(cursor);
         return cursor;
     }
