@@ -89,3 +89,25 @@ Nothing used that method, so it is gone, and a client carries only timestamps th
 
 The same comparison mends a clock that forced controllers start behind the tablets. An idle tablet proposes nothing while it is ahead,
 so our first version, which compared only when it proposed, missed that. A lead within the width of a node's bounds still goes unseen.
+
+## Machines that sleep
+
+A monotonic clock stops while its machine sleeps. After a laptop's night the cluster's time was a night behind the date for good, and
+a watermark from the evening looked new. Both were found by reading. `ClusterClockTest` now stops virtual monotonic clocks; we have not
+suspended a real machine.
+
+The only sign on the machine is that its date gains on its monotonic clock, and a date that is set forward looks the same. So each
+answer to that sign has to be harmless if it is false.
+
+| option | verdict |
+| --- | --- |
+| The leader leaps by the gain. | One wrong date would move the clock for good. |
+| The leader leaps to its ceiling. | Each false sign puts the clock up to 3 s further ahead of the date. |
+| Read `CLOCK_BOOTTIME`. | Linux only, and it need not count the time for which a hypervisor held the machine. |
+| **A break with no leap at once, and a leap only to a date on which most controllers agree.** | A false sign costs stale watermarks until the next heartbeat, about a second. |
+
+The break takes effect in the leader's next reading, before it is committed. Otherwise the first query after waking would get an age of
+milliseconds. Other nodes add the gain to their ages until they have a reading that they asked for after waking.
+
+Reading the takeover again showed one more hole. A controller that had slept could become leader and go on from its own bound, which
+would set the clock back. The committed ceiling, less its headroom, is a time that the clock had reached, so a bound below that is ignored.

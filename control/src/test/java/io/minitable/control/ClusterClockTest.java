@@ -77,6 +77,59 @@ class ClusterClockTest {
         assertThat(clock.maxAgeMicros(stopped)).isEmpty();
     }
 
+    private void suspend(List<Node> nodes, Duration time) {
+        nodes.forEach(node -> node.process.pause());
+        cluster.world.runFor(time);
+        nodes.forEach(node -> node.process.wake(time));
+    }
+
+    private long gatewayLeadOverDateMicros() {
+        return cluster.gateway.agent.clock().lowerBoundMicros() - cluster.gateway.process.wallClockMicros();
+    }
+
+    @Test
+    void afterTheWholeClusterSleptNoAgeIsUnderstatedAndTheClockMeetsTheDate() {
+        cluster = new VirtualCluster(1, 1);
+        watch(3);
+        suspend(List.copyOf(cluster.nodes.values()), Duration.ofMinutes(10));
+        checkAges(cluster.gateway.agent.clock());
+        for (int step = 0; step < 500; step++) {
+            cluster.world.runFor(Duration.ofMillis(10));
+            checkAges(cluster.gateway.agent.clock());
+        }
+        assertThat(gatewayLeadOverDateMicros()).isBetween(-200_000L, 200_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300, 20_000})
+    void oneMachineThatSleptUnderstatesNoAge(long millis) {
+        cluster = new VirtualCluster(1, 1);
+        watch(3);
+        for (Node sleeper : List.of(cluster.gateway, cluster.leader())) {
+            long before = cluster.gateway.agent.clock().lowerBoundMicros();
+            long beforeNanos = cluster.world.nowNanos();
+            suspend(List.of(sleeper), Duration.ofMillis(millis));
+            for (int step = 0; step < 100; step++) {
+                assertThat(cluster.gateway.agent.clock().maxAgeMicros(before).orElse(Long.MAX_VALUE))
+                        .isGreaterThanOrEqualTo((cluster.world.nowNanos() - beforeNanos) / 1_000);
+                cluster.world.runFor(STEP);
+            }
+        }
+    }
+
+    @Test
+    void datesThatDisagreeDoNotMoveTheClock() {
+        cluster = new VirtualCluster(1, 0);
+        watch(3);
+        Duration error = Duration.ZERO;
+        for (Node controller : cluster.controllers()) {
+            error = error.plus(HOUR);
+            controller.process.setWallClockError(error);
+        }
+        watch(10);
+        assertThat(gatewayLeadOverDateMicros()).isBetween(-50_000L, 50_000L);
+    }
+
     private void injectFault(int kind) {
         Node leader = cluster.leader();
         switch (kind) {

@@ -5,8 +5,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Objects;
 
-/** Small files that a crash leaves whole or as they were. */
+/** Folders and small files that a crash leaves whole or as they were. */
 public final class DurableFiles {
     /** Ends the name of what a crash may leave beside the file. */
     public static final String DRAFT_SUFFIX = ".draft";
@@ -23,6 +24,15 @@ public final class DurableFiles {
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         syncEntryOf(file);
+    }
+
+    /** Makes a folder and its missing parents, so that they survive a loss of power. */
+    public static Path createFolders(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            createFolders(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+            syncEntryOf(Files.createDirectories(folder));
+        }
+        return folder;
     }
 
     /** Makes the name of a new file or folder survive a loss of power. */

@@ -2,6 +2,7 @@ package io.minitable.engine;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.minitable.core.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,7 +15,7 @@ public final class Folders {
     /** Makes a folder and its parents, unless they are there. */
     public static Path create(Path folder) {
         try {
-            return Files.createDirectories(folder);
+            return DurableFiles.createFolders(folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

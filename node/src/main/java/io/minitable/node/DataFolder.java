@@ -3,7 +3,6 @@ package io.minitable.node;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.io.MoreFiles;
 import io.minitable.core.DurableFiles;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -44,7 +44,8 @@ final class DataFolder implements AutoCloseable {
     static DataFolder open(Path path, String name, String address) throws IOException {
         if (!Files.isDirectory(path)) {
             // It will hold rows and password hashes.
-            MoreFiles.createParentDirectories(path);
+            DurableFiles.createFolders(
+                    Objects.requireNonNull(path.toAbsolutePath().getParent()));
             Files.createDirectory(
                     path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }

@@ -31,6 +31,11 @@ public final class FixedCluster implements Cluster, ClusterClock {
     }
 
     @Override
+    public long id() {
+        return 1;
+    }
+
+    @Override
     public Catalog catalog() {
         return catalog;
     }

@@ -28,7 +28,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     private final World world;
     private final VirtualRpc rpc;
-    private final long monotonicOffsetNanos;
+    private long monotonicOffsetNanos;
     private final Queue<Runnable> heldByPause = new ArrayDeque<>();
     private BiConsumer<String, Throwable> onHalt;
     private long wallClockErrorMicros;
@@ -58,6 +58,12 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     public void pause() {
         paused = true;
+    }
+
+    /** Resumes as a machine wakes from sleep: its monotonic clock has missed this much time. */
+    public void wake(Duration slept) {
+        monotonicOffsetNanos -= slept.toNanos();
+        resume();
     }
 
     public void resume() {

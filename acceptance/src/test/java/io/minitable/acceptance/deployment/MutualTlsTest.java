@@ -11,6 +11,7 @@ import io.minitable.acceptance.TestCluster;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.rpc.net.Credentials;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,6 +23,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +59,8 @@ class MutualTlsTest {
             await().atMost(TestCluster.PATIENCE)
                     .untilAsserted(() -> assertThat(gateway.node().output())
                             .contains("Closing the connection", "cluster's certificates"));
+            assertThatThrownBy(() -> shakeHandsWithTls12(ours)).hasMessageContaining("protocol_version");
+
             for (String page : List.of("/", "/api/overview")) {
                 assertThat(get(browser, page, "minitable:")).isEqualTo(401);
                 assertThat(get(browser, page, "minitable:wrong")).isEqualTo(401);
@@ -72,6 +76,16 @@ class MutualTlsTest {
                 var _ = client.tableAsync("none");
                 Thread.sleep(millis / 2);
             }
+        }
+    }
+
+    private void shakeHandsWithTls12(Path certificates) throws IOException {
+        try (SSLSocket socket = (SSLSocket) new Credentials(certificates)
+                .forHttpsClient()
+                .getSocketFactory()
+                .createSocket("127.0.0.1", gateway.ports().first())) {
+            socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+            socket.startHandshake();
         }
     }
 

@@ -72,8 +72,8 @@ public final class NodeAgent implements Cluster, Role {
         this.disk = environment.newWorker("node-memory", 1);
         this.clusterId = memory.clusterId();
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
-        this.clock = new NodeClock(environment.loop()::nanoTime);
         this.catalog = new CatalogFollower(environment.loop(), controllers, memory, disk);
+        this.clock = new NodeClock(environment);
         this.failedHeartbeats = Counter.builder("minitable.node.heartbeats.failed")
                 .description("Heartbeats that no leader of the controllers accepted")
                 .register(environment.meters());
@@ -213,6 +213,11 @@ public final class NodeAgent implements Cluster, Role {
     /** Whether a cluster has ever accepted this data folder. */
     public boolean belongsToCluster() {
         return clusterId != NodeMemory.NO_CLUSTER;
+    }
+
+    @Override
+    public long id() {
+        return clusterId;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.minitable.control.clock;
 
 import io.minitable.protocol.ClockReading;
+import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.ClusterClock;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,8 +13,24 @@ public final class NodeClock implements ClusterClock {
     private final LongSupplier nanoTime;
     private volatile @Nullable ClockEstimate estimate;
 
-    public NodeClock(LongSupplier nanoTime) {
-        this.nanoTime = nanoTime;
+    private final Suspensions suspensions;
+    /** The time that the monotonic clock may have missed, until a reading that was asked for after {@link #wokeNanos}. */
+    private long missedMicros;
+
+    private long wokeNanos;
+
+    public NodeClock(Environment environment) {
+        this.nanoTime = environment.loop()::nanoTime;
+        this.suspensions = new Suspensions(environment);
+    }
+
+    private synchronized long missedMicros() {
+        long suspended = suspensions.takeMicros();
+        if (suspended > 0) {
+            missedMicros += suspended;
+            wokeNanos = nanoTime.getAsLong();
+        }
+        return missedMicros;
     }
 
     @Override
@@ -21,6 +38,12 @@ public final class NodeClock implements ClusterClock {
         ClockEstimate fresh = ClockEstimate.of(reading, sentNanos, nanoTime.getAsLong());
         ClockEstimate known = estimate;
         estimate = known == null ? fresh : known.refinedBy(fresh);
+        if (missedMicros() > 0
+                && sentNanos - wokeNanos > 0
+                && fresh.latest().getEpoch() >= estimate.latest().getEpoch()) {
+            estimate = fresh;
+            missedMicros = 0;
+        }
     }
 
     @Override
@@ -39,15 +62,16 @@ public final class NodeClock implements ClusterClock {
 
     @Override
     public OptionalLong maxAgeMicros(long timestamp) {
+        long missed = missedMicros();
         ClockEstimate known = estimate;
         return known == null || timestamp < known.latest().getUnbrokenSinceMicros()
                 ? OptionalLong.empty()
-                : OptionalLong.of(Math.max(0, known.upperAt(nanoTime.getAsLong()) - timestamp));
+                : OptionalLong.of(Math.max(0, known.upperAt(nanoTime.getAsLong()) - timestamp) + missed);
     }
 
     /** A reading that the cluster's clock has not passed, for a new leader to carry on from. */
     public Optional<ClockReading> upperBound() {
-        return Optional.ofNullable(estimate)
+        return Optional.ofNullable(missedMicros() > 0 ? null : estimate)
                 .map(known -> known.latest().toBuilder()
                         .setNowMicros(known.upperAt(nanoTime.getAsLong()))
                         .build());

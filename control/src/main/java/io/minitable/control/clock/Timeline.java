@@ -5,6 +5,8 @@ import io.minitable.protocol.ClockState;
 import io.minitable.rpc.cluster.ClusterClock;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * The cluster's time during one leader's epoch: a start, plus the leader's monotonic clock.
@@ -18,6 +20,8 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
      */
     public static final long HEADROOM_MICROS = 3_000_000;
 
+    private static final long AGREEMENT_MICROS = 1_000_000;
+
     /** Room for the writes that a tablet takes until it hears of a leap. */
     private static final long LEAP_MARGIN_MICROS = 100_000;
 
@@ -28,12 +32,16 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
      */
     public record Witness(long askedNanos, Optional<ClockReading> upperBound, long wallClockMicros) {}
 
-    /** Carries on from a witness that followed the last epoch, if there is one. Nothing is then lost but its error. */
+    /**
+     * Carries on from a witness that followed the last epoch, if there is one. Nothing is then lost but its error. One whose
+     * bound is below the time at which the ceiling was set has been suspended, and does not count.
+     */
     public static Optional<Timeline> continued(ClockState last, List<Witness> witnesses, long nowNanos) {
         return witnesses.stream()
                 .flatMap(witness -> witness.upperBound().stream()
                         .filter(bound -> bound.getEpoch() == last.getEpoch())
                         .map(bound -> bound.getNowMicros() + ClockEstimate.atMost(nowNanos - witness.askedNanos())))
+                .filter(start -> start >= last.getCeilingMicros() - HEADROOM_MICROS)
                 .min(Long::compare)
                 .map(start -> new Timeline(last.getEpoch() + 1, nowNanos, start, last.getUnbrokenSinceMicros()));
     }
@@ -49,6 +57,26 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
                 .toList();
         long start = Math.max(last.getCeilingMicros() + ClusterClock.OVERRUN_MICROS, dates.get((dates.size() - 1) / 2));
         return new Timeline(last.getEpoch() + 1, nowNanos, start, start);
+    }
+
+    /** The earliest date of a majority of the controllers whose dates are close together. */
+    public static OptionalLong agreedDate(List<Witness> witnesses, int controllers) {
+        long[] dates =
+                witnesses.stream().mapToLong(Witness::wallClockMicros).sorted().toArray();
+        int others = controllers / 2;
+        return IntStream.range(0, dates.length - others)
+                .filter(first -> dates[first + others] - dates[first] <= AGREEMENT_MICROS)
+                .mapToLong(first -> dates[first])
+                .max();
+    }
+
+    /** The same time, with the ages of timestamps below this one unknown. */
+    public Timeline brokenAt(long timestamp) {
+        return new Timeline(epoch, startNanos, startMicros, Math.max(unbrokenSinceMicros, timestamp));
+    }
+
+    public Timeline inNextEpoch() {
+        return new Timeline(epoch + 1, startNanos, startMicros, unbrokenSinceMicros);
     }
 
     /** The next epoch, with its break moved above a timestamp that was given out before this one's. */

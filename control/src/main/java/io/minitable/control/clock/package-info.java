@@ -2,8 +2,8 @@
  * The cluster clock: the controllers' leader keeps the time, and every node keeps bounds on it.
  *
  * <p>Invariants: the clock never goes back; it never runs slower than real time, except across a break, which is
- * recorded; no time above the committed ceiling is given out or proposed. Wall clocks matter only at a break, where the
- * controllers' median may move the clock forward.
+ * recorded; no time above the committed ceiling is given out or proposed. Wall clocks can only make a break, add to an
+ * age, or move the clock forward: to the controllers' median at a start, and later to a date on which most agree.
  */
 @NullMarked
 package io.minitable.control.clock;

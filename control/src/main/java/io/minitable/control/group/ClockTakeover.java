@@ -10,6 +10,7 @@ import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.rpc.Environment;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,14 @@ final class ClockTakeover {
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> probes.askAll().thenApply(answers -> choose(witnesses(answers, askedNanos))))
                 .thenCompose(timeline -> commit(timeline, log));
+    }
+
+    /** Asks for the date on which most controllers agree, if they do. */
+    CompletableFuture<OptionalLong> agreedDate() {
+        long askedNanos = environment.loop().nanoTime();
+        return probes.askAll()
+                .thenApply(answers -> Timeline.agreedDate(
+                        witnesses(answers, askedNanos), probes.addresses().size()));
     }
 
     private Optional<Timeline> continued(List<Timeline.Witness> witnesses) {

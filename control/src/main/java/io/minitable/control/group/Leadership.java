@@ -115,7 +115,8 @@ public final class Leadership implements ControlContext {
             LOG.info("Leading the controllers, in epoch {} of the clock", timeline.epoch());
             long nowNanos = environment.loop().nanoTime();
             ownClock.observe(timeline.read(nowNanos, state.clock().getCeilingMicros()), nowNanos);
-            leader = new Leader(new Term(environment, settings, state, termLog), timeline, planner);
+            leader = new Leader(
+                    new Term(environment, settings, state, termLog), timeline, takeover::agreedDate, planner);
             state.plugins().forEach(ControlPlugin::lead);
         }
     }

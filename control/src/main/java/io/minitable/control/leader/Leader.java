@@ -6,7 +6,6 @@ import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ClockReading;
-import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
 import io.minitable.protocol.Empty;
@@ -30,6 +29,7 @@ import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Worker;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -62,16 +62,15 @@ public final class Leader {
     private final Deadline nextCeiling = new Deadline();
 
     private final Loop.Timer timer;
-    private Timeline timeline;
-    private boolean leaping;
+    private final Timekeeper time;
     private boolean closed;
 
-    public Leader(Term term, Timeline timeline, Worker planner) {
+    public Leader(Term term, Timeline timeline, Supplier<CompletableFuture<OptionalLong>> agreedDate, Worker planner) {
         this.term = term;
-        this.timeline = timeline;
+        time = new Timekeeper(term, timeline, agreedDate);
         TabletCommands commands = new TabletCommands(term);
         nodes = new NodeTracker(term);
-        applicants = new Applicants(timeline.nowMicros(term.nowNanos()));
+        applicants = new Applicants(time.nowMicros());
         tablets = new TabletTracker(term, nodes);
         survey = new Survey(term);
 
@@ -93,10 +92,9 @@ public final class Leader {
     private void tick() {
         long nowNanos = term.nowNanos();
         nodes.checkForStall();
+        time.tick();
         if (nextCeiling.tryRenew(nowNanos, CEILING_INTERVAL)) {
-            var _ = term.log()
-                    .propose(ControlCommand.newBuilder()
-                            .setRaiseCeilingMicros(timeline.state(nowNanos).getCeilingMicros()));
+            time.raiseCeiling();
             nodes.tick();
         }
         tablets.record();
@@ -135,7 +133,7 @@ public final class Leader {
     }
 
     public ClockReading clock() {
-        return timeline.read(term.nowNanos(), term.state().clock().getCeilingMicros());
+        return time.read();
     }
 
     /** A leader that cannot raise the ceiling has probably been deposed, so it sends nodes elsewhere. */
@@ -168,7 +166,7 @@ public final class Leader {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setWantsReminder(true).build());
         }
-        long nowMicros = timeline.nowMicros(term.nowNanos());
+        long nowMicros = time.nowMicros();
         if (!nodes.isRegisteredAs(request.getNode())
                 && !applicants.admit(request.getNode().getNode(), request.getAskedAtMicros(), nowMicros)) {
             return CompletableFuture.completedFuture(
@@ -184,11 +182,8 @@ public final class Leader {
         TabletServerReportResponse response = tablets.accept(report);
         // A server that gets no answers sends only full reports. It would not hear of the leap, and ask for one after
         // another.
-        if (report.getOverrunTo() >= timeline.unbrokenSinceMicros()
-                && !leaping
-                && !report.getFull()
-                && tablets.hasReported(report.getNode().getId())) {
-            leapOver(report.getOverrunTo());
+        if (!report.getFull() && tablets.hasReported(report.getNode().getId())) {
+            time.leapOver(report.getOverrunTo());
         }
         if (!report.getFull() || report.getFirstNewId() != 0) {
             return CompletableFuture.completedFuture(response);
@@ -199,19 +194,6 @@ public final class Leader {
                 .thenApply(_ -> response.toBuilder()
                         .setFirstNewId(term.state().nextId())
                         .build());
-    }
-
-    private void leapOver(long timestamp) {
-        LOG.warn("A tablet has timestamps that the clock had not reached, so the clock leaps over them");
-        Timeline next = timeline.leapOver(timestamp, term.nowNanos());
-        leaping = true;
-        term.log()
-                .propose(ControlCommand.newBuilder()
-                        .setTakeOver(ControlCommand.TakeOver.newBuilder().setClock(next.state(term.nowNanos()))))
-                .whenComplete((_, failure) -> {
-                    leaping = false;
-                    timeline = failure == null ? next : timeline;
-                });
     }
 
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {

@@ -23,19 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a client from its start-up message to a session. */
 public final class Login {
-    private static final int SECRET_BYTES = 32;
-
     private final Cluster cluster;
     private final Controllers controllers;
     private final Security security;
     private final SecureRandom random = new SecureRandom();
-    private final byte[] decoySecret = new byte[SECRET_BYTES];
 
     public Login(Services services, Security security) {
         this.cluster = services.cluster();
         this.controllers = services.controllers();
         this.security = security;
-        random.nextBytes(decoySecret);
     }
 
     public SessionState logIn(int processId, Connection connection, Map<String, String> parameters) {
@@ -79,7 +75,7 @@ public final class Login {
             return;
         }
         boolean proved = ScramExchange.run(
-                connection, verifier == null ? ScramVerifier.decoy(user, decoySecret) : verifier, random);
+                connection, verifier == null ? ScramVerifier.decoy(user, cluster.id()) : verifier, random);
         if (!proved || verifier == null) {
             throw new SqlState("28P01").error("password authentication failed for user \"" + user + "\"");
         }

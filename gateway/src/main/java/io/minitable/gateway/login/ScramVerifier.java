@@ -6,6 +6,7 @@ import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
 import io.minitable.core.SqlState;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -37,8 +38,9 @@ public record ScramVerifier(int iterations, String salt, String storedKey, Strin
         return derive(password, ScramFunctions.salt(SALT_BYTES, new SecureRandom()), ITERATIONS);
     }
 
-    /** One that no password fits, and that a stranger cannot tell from a real user's: its salt is the same each time. */
-    static ScramVerifier decoy(String user, byte[] secret) {
+    /** One that no password fits, and that a stranger cannot tell from a real user's: its salt is the same each time, on every gateway. */
+    static ScramVerifier decoy(String user, long clusterId) {
+        byte[] secret = ByteBuffer.allocate(Long.BYTES).putLong(clusterId).array();
         byte[] digest = ScramFunctions.hmac(MECHANISM, secret, user.getBytes(UTF_8));
         return new ScramVerifier(ITERATIONS, base64(Arrays.copyOf(digest, SALT_BYTES)), base64(digest), base64(digest));
     }

@@ -79,7 +79,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     private void answerEncryptionRequest(ChannelHandlerContext context, int code) {
         // Bytes sent ahead of the answer would later pass for encrypted ones.
-        if (!encryptionRequests.add(code) || decoder.hasUnreadBytes()) {
+        if (!encryptionRequests.add(code) || decoder.hasUnreadBytes() || connection.isEncrypted()) {
             throw Fields.violation("unexpected data with a request for encryption");
         }
         SslContext offered = code == SSL_REQUEST ? tls : null;

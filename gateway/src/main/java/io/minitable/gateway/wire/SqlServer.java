@@ -49,6 +49,9 @@ public final class SqlServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         FrameDecoder decoder = new FrameDecoder(memory);
                         Connection connection = new Connection(channel, decoder, memory);
+                        if (tls != null) {
+                            channel.pipeline().addLast(new DirectTls(tls));
+                        }
                         channel.pipeline().addLast(decoder, new Handshake(decoder, connection, sessions, tls));
                     }
                 })

@@ -7,6 +7,9 @@ import java.util.function.Consumer;
 
 /** What a node knows of its cluster. Any thread may ask. */
 public interface Cluster {
+    /** Random, fixed when the cluster was founded, and never shown to SQL clients. Known once there is a catalog. */
+    long id();
+
     /** The newest catalog that has reached this node; {@link Catalog#EMPTY} before the first. */
     Catalog catalog();
 

@@ -1,6 +1,7 @@
 package io.minitable.rpc.net;
 
 import com.google.protobuf.MessageLite;
+import io.minitable.protocol.Empty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -121,7 +122,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         close(
                 hasReceived
                         ? "the connection was closed"
-                        : "it hung up before any answer, perhaps for want of certificates");
+                        : "it hung up before any answer, perhaps for want of certificates, or as it is of an older release");
     }
 
     @Override
@@ -131,11 +132,18 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         // A peer that goes away, even during a handshake, is ordinary. One that talks nonsense or is refused is worth a
         // line.
         boolean isOrdinary = cause instanceof IOException
-                && !(cause instanceof NotSslRecordException || cause instanceof SSLHandshakeException);
+                && !(cause instanceof NotSslRecordException
+                        || cause instanceof SSLHandshakeException
+                        || cause instanceof Frame.OtherVersionException);
         if (!isOrdinary && !closed && isWarningDue()) {
             LOG.log(
                     Level.WARNING,
                     "Closing the connection with " + context.channel().remoteAddress() + ": " + reason);
+        }
+        if (cause instanceof Frame.OtherVersionException) {
+            // Any frame tells it this end's version, so that it can give the reason too.
+            write(Frame.PING, 0, 0, Empty.getDefaultInstance());
+            flush();
         }
         close(reason);
     }
@@ -144,6 +152,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return switch (cause) {
             // Netty's message quotes what the peer sent, which may be rows.
             case NotSslRecordException _ -> "it does not use TLS, so it needs the cluster's certificates";
+            case SSLHandshakeException _
+            when String.valueOf(cause.getMessage()).contains("protocol") -> "it does not use TLS 1.3";
             case SSLHandshakeException _ ->
                 "the two ends do not have the same cluster's certificates, or one's are damaged or expired: "
                         + String.valueOf(cause.getMessage()).replaceFirst("(?s)^\\((\\w+)\\).*", "$1");

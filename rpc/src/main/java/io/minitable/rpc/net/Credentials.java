@@ -2,6 +2,7 @@ package io.minitable.rpc.net;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -23,18 +24,27 @@ public record Credentials(Path directory) {
     public static final String AUTHORITY_FILE = "ca.crt";
     public static final String CERTIFICATE_FILE = "node.crt";
     public static final String KEY_FILE = "node.key";
+    /** The name by which a TLS handshake asks for PostgreSQL's protocol. */
+    public static final String SQL_PROTOCOL = "postgresql";
+
+    private static final String NODE_TLS = "TLSv1.3";
 
     /** Fails unless the folder has all that a node needs. */
     public void requireReadable() {
         var _ = forNodeServer();
     }
 
-    /** For listening to SQL clients and browsers, which prove who they are with a password. */
+    /** For listening to SQL clients, which prove who they are with a password. */
     public SslContext forPublicServer() {
-        return build(() -> server().build());
+        return build(() -> server().applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        SQL_PROTOCOL))
+                .build());
     }
 
-    /** The same for the JDK's HTTP server. */
+    /** The same for browsers, on the JDK's HTTP server. */
     public SSLContext forHttpsServer() {
         return ofTheJdk(this::server);
     }
@@ -62,6 +72,7 @@ public record Credentials(Path directory) {
     SslContext forNodeServer() {
         return build(() -> server().trustManager(file(AUTHORITY_FILE))
                 .clientAuth(ClientAuth.REQUIRE)
+                .protocols(NODE_TLS)
                 .build());
     }
 
@@ -70,7 +81,7 @@ public record Credentials(Path directory) {
                 .keyManager(file(CERTIFICATE_FILE), file(KEY_FILE))
                 .trustManager(file(AUTHORITY_FILE))
                 .endpointIdentificationAlgorithm(null)
-                .protocols("TLSv1.3")
+                .protocols(NODE_TLS)
                 .build());
     }
 

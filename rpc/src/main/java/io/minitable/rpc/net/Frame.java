@@ -7,14 +7,13 @@ import com.google.protobuf.Parser;
 import io.minitable.rpc.Rpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** The unit on the wire: length (4 bytes), protocol version (1), kind (1), method (4), call id (8), then a message. */
 record Frame(byte kind, int methodId, long callId, ByteBuf body) {
-    static final byte VERSION = 1;
+    static final byte VERSION = 2;
 
     static final byte REQUEST = 1;
     static final byte ONE_WAY = 2;
@@ -25,16 +24,25 @@ record Frame(byte kind, int methodId, long callId, ByteBuf body) {
 
     private static final int HEADER_BYTES = 14;
 
+    /** The peer is of another release. */
+    static final class OtherVersionException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        OtherVersionException(byte version) {
+            super("it speaks protocol version " + version + ", and this program version " + VERSION
+                    + "; all nodes and Java clients must be of one release");
+        }
+    }
+
     static ChannelHandler splitter() {
         return new LengthFieldBasedFrameDecoder(
                 Integer.BYTES + HEADER_BYTES + Rpc.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
     }
 
-    static Frame read(ByteBuf bytes) {
+    static Frame read(ByteBuf bytes) throws OtherVersionException {
         byte version = bytes.readByte();
         if (version != VERSION) {
-            throw new CorruptedFrameException(
-                    "the peer speaks protocol version " + version + ", and this node version " + VERSION);
+            throw new OtherVersionException(version);
         }
         return new Frame(bytes.readByte(), bytes.readInt(), bytes.readLong(), bytes);
     }

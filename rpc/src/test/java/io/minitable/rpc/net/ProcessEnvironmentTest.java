@@ -155,12 +155,25 @@ class ProcessEnvironmentTest {
     }
 
     @Test
-    void aPeerOfAnotherProtocolVersionIsHungUpOn() throws IOException {
+    void aPeerOfAnotherProtocolVersionIsToldThisOneAndHungUpOn() throws IOException {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(), Address.parse(address).port())) {
-            socket.getOutputStream().write(new byte[] {0, 0, 0, 14, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1});
+            socket.getOutputStream().write(new byte[] {0, 0, 0, 14, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1});
 
-            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(socket.getInputStream().readAllBytes())
+                    .hasSize(18)
+                    .startsWith(0, 0, 0, 14, Frame.VERSION, Frame.PING);
+        }
+    }
+
+    @Test
+    void aCallerNamesTheVersionOfAPeerThatRefusesIt() throws IOException {
+        try (ServerSocket newer = freePort()) {
+            var answer = caller.rpc().call("127.0.0.1:" + newer.getLocalPort(), ECHO, ofSize(1), PATIENCE);
+            try (Socket socket = newer.accept()) {
+                socket.getOutputStream().write(new byte[] {0, 0, 0, 14, 99, 6, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0});
+                assertThatThrownBy(() -> Futures.await(answer)).hasMessageContaining("speaks protocol version 99");
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package io.minitable.tablet.storage.rocks;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.minitable.core.DurableFiles;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
@@ -60,7 +61,7 @@ public final class RocksStore implements Store {
 
     private static RocksDatabase openOrSetAside(Path directory, StoreOptions options) {
         try {
-            Files.createDirectories(directory);
+            DurableFiles.createFolders(directory);
             return new RocksDatabase(directory, options);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -82,6 +83,7 @@ public final class RocksStore implements Store {
                 MoreFiles.deleteRecursively(aside, RecursiveDeleteOption.ALLOW_INSECURE);
             }
             Files.move(directory, aside);
+            DurableFiles.syncEntryOf(aside);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,97 @@
+package io.minitable.control.leader;
+
+import io.minitable.control.clock.Suspensions;
+import io.minitable.control.clock.Timeline;
+import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.ControlCommand;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the cluster's time during one leadership: its ceiling, its breaks and its leaps. */
+final class Timekeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
+    private static final long MAX_MICROS_BEHIND_DATE = 1_000_000;
+    private static final Duration BETWEEN_ASKING_DATES = Duration.ofSeconds(1);
+
+    private final Term term;
+    private final Supplier<CompletableFuture<OptionalLong>> agreedDate;
+    private final Suspensions suspensions;
+    private final Deadline nextAsking = new Deadline();
+    private Timeline timeline;
+    private boolean leaping;
+
+    /** {@code agreedDate} asks for the date on which most controllers agree. */
+    Timekeeper(Term term, Timeline timeline, Supplier<CompletableFuture<OptionalLong>> agreedDate) {
+        this.term = term;
+        this.timeline = timeline;
+        this.agreedDate = agreedDate;
+        this.suspensions = new Suspensions(term.environment());
+    }
+
+    private Timeline timeline() {
+        if (suspensions.takeMicros() > 0) {
+            LOG.warn("This machine was suspended, or its date was set forward, so earlier watermarks are stale");
+            timeline = timeline.brokenAt(timeline.nowMicros(term.nowNanos()) + 1);
+        }
+        return timeline;
+    }
+
+    long nowMicros() {
+        return timeline().nowMicros(term.nowNanos());
+    }
+
+    ClockReading read() {
+        return timeline().read(term.nowNanos(), term.state().clock().getCeilingMicros());
+    }
+
+    void raiseCeiling() {
+        var _ = term.log()
+                .propose(ControlCommand.newBuilder()
+                        .setRaiseCeilingMicros(timeline().state(term.nowNanos()).getCeilingMicros()));
+    }
+
+    /** Commits a break that this leader has noticed, and catches up with the date after a suspension. */
+    void tick() {
+        if (leaping) {
+            return;
+        }
+        if (timeline().unbrokenSinceMicros() > term.state().clock().getUnbrokenSinceMicros()) {
+            commit(timeline.inNextEpoch());
+        } else if (isFarBehind(term.environment().wallClockMicros())
+                && nextAsking.tryRenew(term.nowNanos(), BETWEEN_ASKING_DATES)) {
+            agreedDate.get().thenAccept(date -> {
+                if (date.isPresent() && isFarBehind(date.getAsLong()) && !leaping) {
+                    LOG.warn("The clock is behind the controllers' date, and leaps to it");
+                    commit(timeline().leapOver(date.getAsLong(), term.nowNanos()));
+                }
+            });
+        }
+    }
+
+    private boolean isFarBehind(long date) {
+        return date - nowMicros() > MAX_MICROS_BEHIND_DATE;
+    }
+
+    /** Makes sure that a timestamp which a tablet gave out too early passes for no newer than it is. */
+    void leapOver(long timestamp) {
+        if (timestamp >= timeline().unbrokenSinceMicros() && !leaping) {
+            LOG.warn("A tablet has timestamps that the clock had not reached, so the clock leaps over them");
+            commit(timeline.leapOver(timestamp, term.nowNanos()));
+        }
+    }
+
+    private void commit(Timeline next) {
+        leaping = true;
+        term.log()
+                .propose(ControlCommand.newBuilder()
+                        .setTakeOver(ControlCommand.TakeOver.newBuilder().setClock(next.state(term.nowNanos()))))
+                .whenComplete((_, failure) -> {
+                    leaping = false;
+                    timeline = failure == null ? next.brokenAt(timeline.unbrokenSinceMicros()) : timeline;
+                });
+    }
+}
