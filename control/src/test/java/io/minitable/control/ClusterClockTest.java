@@ -130,6 +130,23 @@ class ClusterClockTest {
         assertThat(gatewayLeadOverDateMicros()).isBetween(-50_000L, 50_000L);
     }
 
+    @Test
+    void controllersThatHaveForgottenAnEpochMovePastIt() {
+        cluster = new VirtualCluster(1, 0);
+        watch(3);
+        NodeClock clock = cluster.gateway.agent.clock();
+        long ahead = clock.lowerBoundMicros() + 20_000_000;
+        clock.observe(
+                ClockReading.newBuilder()
+                        .setEpoch(50)
+                        .setNowMicros(ahead)
+                        .setCeilingMicros(ahead)
+                        .build(),
+                cluster.gateway.process.nanoTime());
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(clock.lowerBoundMicros()).isGreaterThan(ahead + 5_000_000);
+    }
+
     private void injectFault(int kind) {
         Node leader = cluster.leader();
         switch (kind) {

@@ -141,6 +141,8 @@ public final class NodeAgent implements Cluster, Role {
                 .setNode(description)
                 .setClusterId(clusterId)
                 .setAskedAtMicros(askedAtMicros)
+                .setClockEpoch(clock.epoch())
+                .setClockReachedMicros(clock.lowerBoundMicros())
                 .setCatalogVersion(catalog.current().version())
                 .setRememberedVersion(catalog.remembered().getVersion())
                 .addAllSetAside(setAside)

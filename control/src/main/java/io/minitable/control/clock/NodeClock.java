@@ -77,6 +77,12 @@ public final class NodeClock implements ClusterClock {
                         .build());
     }
 
+    /** 0 without a clock. It takes no reading of an earlier one. */
+    public long epoch() {
+        ClockEstimate known = estimate;
+        return known == null ? 0 : known.latest().getEpoch();
+    }
+
     /** The distance between the bounds; NaN without a clock. */
     public double errorSeconds() {
         ClockEstimate known = estimate;

@@ -75,8 +75,8 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
         return new Timeline(epoch, startNanos, startMicros, Math.max(unbrokenSinceMicros, timestamp));
     }
 
-    public Timeline inNextEpoch() {
-        return new Timeline(epoch + 1, startNanos, startMicros, unbrokenSinceMicros);
+    public Timeline inEpochAfter(long earlier) {
+        return new Timeline(earlier + 1, startNanos, startMicros, unbrokenSinceMicros);
     }
 
     /** The next epoch, with its break moved above a timestamp that was given out before this one's. */

@@ -32,12 +32,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One leadership of the controllers, from the moment that it keeps the clock. It answers calls and runs the passes. */
 public final class Leader {
-    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final Duration TICK = Duration.ofMillis(100);
     private static final Duration CEILING_INTERVAL = Duration.ofMillis(500);
     private static final Duration OPERATION_HOLD = Duration.ofSeconds(1);
@@ -162,6 +159,7 @@ public final class Leader {
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {
             return CompletableFuture.completedFuture(response.build());
         }
+        time.outrank(request.getClockEpoch(), request.getClockReachedMicros());
         if (!term.state().catalog().accountsFor(request.getRememberedVersion())) {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setWantsReminder(true).build());

@@ -60,7 +60,7 @@ final class Timekeeper {
             return;
         }
         if (timeline().unbrokenSinceMicros() > term.state().clock().getUnbrokenSinceMicros()) {
-            commit(timeline.inNextEpoch());
+            commit(timeline.inEpochAfter(timeline.epoch()));
         } else if (isFarBehind(term.environment().wallClockMicros())
                 && nextAsking.tryRenew(term.nowNanos(), BETWEEN_ASKING_DATES)) {
             agreedDate.get().thenAccept(date -> {
@@ -81,6 +81,16 @@ final class Timekeeper {
         if (timestamp >= timeline().unbrokenSinceMicros() && !leaping) {
             LOG.warn("A tablet has timestamps that the clock had not reached, so the clock leaps over them");
             commit(timeline.leapOver(timestamp, term.nowNanos()));
+        }
+    }
+
+    /** Moves past a node's clock that is of an epoch which the controllers have forgotten. A deposed leader fails to. */
+    void outrank(long epoch, long reachedMicros) {
+        if (epoch > timeline.epoch() && !leaping) {
+            LOG.warn("A node has followed a later epoch of the clock, so the clock leaps past it");
+            commit(timeline()
+                    .leapOver(Math.max(reachedMicros, nowMicros()), term.nowNanos())
+                    .inEpochAfter(epoch));
         }
     }
 

@@ -141,7 +141,7 @@ public final class ControlState {
     }
 
     private void takeOver(ControlCommand.TakeOver command) {
-        if (command.getClock().getEpoch() != clock.getEpoch() + 1) {
+        if (command.getClock().getEpoch() <= clock.getEpoch()) {
             throw SqlState.UNAVAILABLE.error("another leader has taken over the clock since");
         }
         long ceilingMicros = clock.getCeilingMicros();
