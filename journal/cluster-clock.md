@@ -111,3 +111,10 @@ milliseconds. Other nodes add the gain to their ages until they have a reading t
 
 Reading the takeover again showed one more hole. A controller that had slept could become leader and go on from its own bound, which
 would set the clock back. The committed ceiling, less its headroom, is a time that the clock had reached, so a bound below that is ignored.
+
+## An epoch that the controllers have forgotten
+
+The simulator brought all three controllers back from old copies. They started an epoch below the one that running nodes held, so those
+ignored every reading, time stopped at the old ceiling, and no sample became fresh again, with every node healthy. A node cannot take a
+lower epoch, since a deposed leader gives those too. So its heartbeat names its epoch, and the leader commits a higher one, which a
+deposed leader cannot do.
