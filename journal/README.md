@@ -11,6 +11,7 @@ specification that it was built to. None of them is in this repository.
 - [What a tablet sends next to a replica that is behind](closing-gaps.md)
 - [The key order of the change log](change-log-layout.md)
 - [Timestamps and ages without a trusted date](cluster-clock.md)
+- [Reading the source at one timestamp](source-snapshots.md)
 - [Where an answer's age comes from](tick-interval.md)
 - [Comparing source and sample without stopping writes](audit.md)
 - [Watermarks across tables](watermarks-across-tables.md)
@@ -31,6 +32,7 @@ specification that it was built to. None of them is in this repository.
 **Writes and storage**
 
 - [How the client orders, batches and retries](client-batching.md)
+- [A client that is restored with its memory](restored-clients.md)
 - [Writes through SQL](sql-writes.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)
