@@ -170,4 +170,16 @@ class ControllersTest {
 
         assertThat(cluster.leader()).isNotSameAs(leader);
     }
+
+    @Test
+    void aNodeKnowsWhetherItHearsTheControllers() {
+        cluster.createTable("docs", 1);
+        cluster.runUntil(cluster.gateway.agent::hearsControllers);
+
+        cluster.controllers().forEach(Node::crash);
+        cluster.runUntil(() -> !cluster.gateway.agent.hearsControllers());
+
+        cluster.controllers().forEach(Node::restart);
+        cluster.runUntil(cluster.gateway.agent::hearsControllers);
+    }
 }

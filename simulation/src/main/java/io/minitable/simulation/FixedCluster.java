@@ -55,6 +55,11 @@ public final class FixedCluster implements Cluster, ClusterClock {
     }
 
     @Override
+    public boolean hearsControllers() {
+        return true;
+    }
+
+    @Override
     public ClusterClock clock() {
         return this;
     }

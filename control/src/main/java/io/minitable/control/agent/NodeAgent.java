@@ -58,7 +58,7 @@ public final class NodeAgent implements Cluster, Role {
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
     private int quickHeartbeatsLeft = MAX_QUICK_HEARTBEATS;
-    private String lastComplaint = "";
+    private volatile String lastComplaint = "";
     private long lastComplaintNanos;
     private volatile boolean stopped;
 
@@ -235,6 +235,11 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public CompletableFuture<Catalog> refreshCatalog() {
         return environment.loop().submit(catalog::refresh);
+    }
+
+    @Override
+    public boolean hearsControllers() {
+        return lastComplaint.isEmpty();
     }
 
     @Override

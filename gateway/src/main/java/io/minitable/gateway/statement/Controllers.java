@@ -25,6 +25,10 @@ import java.util.concurrent.TimeUnit;
 public final class Controllers {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final long CATALOG_PATIENCE_MILLIS = 2000;
+
+    /** While heartbeats fail: long enough only for controllers that have just come back. */
+    private static final long BRIEF_PATIENCE_MILLIS = 200;
+
     private static final Duration BACKFILL_POLL = Duration.ofMillis(100);
 
     private final Cluster cluster;
@@ -53,20 +57,21 @@ public final class Controllers {
 
     /** A catalog with every change so far or, while the controllers cannot be reached, the newest that is here. */
     public Catalog newestCatalog(Cancellation cancellation) {
-        return cancellation.await(refreshed().exceptionally(unreachable -> cluster.catalog()));
+        long patienceMillis = cluster.hearsControllers() ? CATALOG_PATIENCE_MILLIS : BRIEF_PATIENCE_MILLIS;
+        return cancellation.await(refreshed(patienceMillis).exceptionally(unreachable -> cluster.catalog()));
     }
 
     /** A catalog with every change so far. Fails with 57P03 while the controllers cannot be reached. */
     public Catalog confirmedCatalog(Cancellation cancellation) {
-        return cancellation.await(refreshed().exceptionally(unreachable -> {
+        return cancellation.await(refreshed(CATALOG_PATIENCE_MILLIS).exceptionally(unreachable -> {
             throw SqlState.UNAVAILABLE.error(
                     "this gateway has not heard of a table or column that the statement names, and cannot reach the controllers to ask",
                     "Check the name, and that most of the controllers are up.");
         }));
     }
 
-    private CompletableFuture<Catalog> refreshed() {
-        return cluster.refreshCatalog().copy().orTimeout(CATALOG_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+    private CompletableFuture<Catalog> refreshed(long patienceMillis) {
+        return cluster.refreshCatalog().copy().orTimeout(patienceMillis, TimeUnit.MILLISECONDS);
     }
 
     /** Blocks until queries can read the sample. */

@@ -19,6 +19,9 @@ public interface Cluster {
     /** A catalog that holds every change made before this call. Afterwards {@link #catalog} is at least as new. */
     CompletableFuture<Catalog> refreshCatalog();
 
+    /** False from a heartbeat that no controller answered until one is answered. Any thread may ask. */
+    boolean hearsControllers();
+
     ClusterClock clock();
 
     /** Where to find the controllers, for a {@link ControllerChannel}. */
