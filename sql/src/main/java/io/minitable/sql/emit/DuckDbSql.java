@@ -17,8 +17,7 @@ public final class DuckDbSql {
     public static String query(Relation relation) {
         Variables variables = Variables.forEmitter();
         Relation exact = Trees.rewrite(
-                relation,
-                operator -> KeepOuterIntervals.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
+                relation, operator -> KeepOuterValues.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
         // A guard makes a subquery correlated, so the totals are split last.
         Relation guarded = Trees.rewrite(exact, operator -> GuardSubqueries.rewrite(operator, variables));
         return new ScalarPrinter(DuckDbSql::name).relations().print(Trees.rewrite(guarded, SplitGrandTotals::rewrite));

@@ -15,32 +15,35 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Hands an outer interval to a correlated subquery as text. DuckDB runs the subquery once for outer values that are equal,
- * and a month equals 30 days although it does not add up the same.
+ * Hands an outer interval or float to a correlated subquery as text. DuckDB runs the subquery once for outer values that are
+ * equal, and equal values can differ: a month does not add up like 30 days, and -0 does not print like 0.
  *
  * <pre>
  * SELECT (SELECT d + span) FROM t  →  SELECT (SELECT d + CAST(s AS INTERVAL)) FROM (SELECT *, CAST(span AS VARCHAR) AS s FROM t)
  * </pre>
  */
-final class KeepOuterIntervals {
+final class KeepOuterValues {
+    private static final Map<PgType, String> ENGINE_TYPES =
+            Map.of(PgType.INTERVAL, "INTERVAL", PgType.FLOAT4, "FLOAT", PgType.FLOAT8, "DOUBLE");
+
     private final Variables variables;
     private final List<Variable> outer;
     private final Map<Variable, Binding> texts = new LinkedHashMap<>();
 
-    private KeepOuterIntervals(Variables variables, List<Variable> outer) {
+    private KeepOuterValues(Variables variables, List<Variable> outer) {
         this.variables = variables;
         this.outer = outer;
     }
 
     static Relation rewrite(Relation operator, Variables variables) {
-        List<Variable> intervals = operator.inputs().stream()
+        List<Variable> candidates = operator.inputs().stream()
                 .flatMap(input -> input.columns().stream())
-                .filter(column -> column.type().is(PgType.INTERVAL))
+                .filter(column -> ENGINE_TYPES.containsKey(column.type().kind()))
                 .toList();
-        if (intervals.isEmpty()) {
+        if (candidates.isEmpty()) {
             return operator;
         }
-        var keeper = new KeepOuterIntervals(variables, intervals);
+        var keeper = new KeepOuterValues(variables, candidates);
         Relation kept = Trees.mapSubqueries(operator, keeper::throughText);
         if (kept instanceof Join join) {
             kept = new Join(join.kind(), join.left(), keeper.throughText(join.right()), join.condition());
@@ -52,14 +55,16 @@ final class KeepOuterIntervals {
         Set<Variable> used = Trees.outerVariables(correlated);
         used.retainAll(outer);
         return Trees.replaceAll(correlated, part -> {
-            if (!(part instanceof Variable interval) || !used.contains(interval)) {
+            if (!(part instanceof Variable value) || !used.contains(value)) {
                 return part;
             }
             Binding text = texts.computeIfAbsent(
-                    interval,
-                    _ -> variables.bind(
-                            "text", new Scalar.Raw("CAST({0} AS VARCHAR)", List.of(interval), SqlType.TEXT)));
-            return new Scalar.Raw("CAST({0} AS INTERVAL)", List.of(text.variable()), interval.type());
+                    value,
+                    _ -> variables.bind("text", new Scalar.Raw("CAST({0} AS VARCHAR)", List.of(value), SqlType.TEXT)));
+            return new Scalar.Raw(
+                    "CAST({0} AS " + ENGINE_TYPES.get(value.type().kind()) + ")",
+                    List.of(text.variable()),
+                    value.type());
         });
     }
 
