@@ -38,7 +38,7 @@ public final class WorkerMain {
     private static final long STACK_BYTES = 8 << 20;
 
     /** With as much again as DuckDB's limit, for what that leaves out: plans, strings in flight and the Java heap. */
-    private static final long SLACK_BYTES = 128 << 20;
+    private static final long SLACK_BYTES = 256 << 20;
 
     private final Pipe<ToWorker> node;
     private final Engine engine;

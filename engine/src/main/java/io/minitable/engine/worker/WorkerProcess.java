@@ -29,6 +29,9 @@ final class WorkerProcess {
             "-XX:+UseSerialGC",
             "-Xms48m",
             "-Xmn32m",
+            "-XX:MinHeapFreeRatio=20",
+            "-XX:MaxHeapFreeRatio=40",
+            "-XX:-ShrinkHeapInSteps",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             // Standard output is for messages, and a death leaves no files.
@@ -66,7 +69,8 @@ final class WorkerProcess {
         var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        // Each further arena keeps memory of its own, which counts against the cap.
+        // The cap counts what is mapped. Each arena keeps free memory, and DuckDB's allocator would never unmap any.
+        builder.environment().put("DUCKDB_JE_MALLOC_CONF", "retain:false,narenas:2");
         builder.environment().put("MALLOC_ARENA_MAX", "4");
         try {
             var worker = new WorkerProcess(builder.start(), readers);

@@ -3,10 +3,13 @@ package io.minitable.engine.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
+import io.minitable.engine.RowScan;
+import io.minitable.protocol.RowBatch;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -115,6 +118,29 @@ class EngineWorkersTest {
     void memoryThatDuckDbDoesNotCountIsCappedToo() {
         assertFails("53200", () -> value(GREEDY));
         assertThat(value("SELECT 1")).isEqualTo(1);
+    }
+
+    @Test
+    void whatEarlierQueriesFreedDoesNotCountAgainstTheCap() {
+        workers.close();
+        workers = new EngineWorkers(
+                folder.resolve("workers"),
+                new WorkerOptions(4 * MEMORY_BYTES, 8, Duration.ofMinutes(10), false, List.of()),
+                Thread::startVirtualThread,
+                new SimpleMeterRegistry(),
+                "test");
+        RowBatch large = RowBatches.of(List.of("VARCHAR"), Collections.nCopies(40, new Object[] {"x".repeat(100_000)}));
+        var scan = new RowScan(
+                List.of("body"),
+                List.of("VARCHAR"),
+                Collections.nCopies(8, () -> List.of(large).iterator()));
+
+        for (int run = 0; run < 12; run++) {
+            try (WorkerSession session = workers.session()) {
+                assertThat(Iterators.size(session.queryValues("SELECT body || 'y' FROM " + session.scan(scan))))
+                        .isEqualTo(320);
+            }
+        }
     }
 
     @Test

@@ -9,16 +9,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query's rows. The first are computed at once, so that the notices can speak of them and of the time they took. */
 final class Answer implements QueryResult {
     private static final int ROWS_AHEAD = 1_000;
+    private static final long BYTES_AHEAD = 16 << 20;
 
     /** With fewer sampled rows than this, even a count is uncertain by more than a third. */
     private static final long FEW_ROWS = 30;
@@ -46,10 +45,15 @@ final class Answer implements QueryResult {
 
     /** Until the client has a row, a query that fails can be started again. */
     void computeAhead() {
-        Stream.generate(this::compute)
-                .takeWhile(Objects::nonNull)
-                .limit(ROWS_AHEAD)
-                .forEach(ahead::add);
+        long bytes = 0;
+        while (ahead.size() < ROWS_AHEAD && bytes < BYTES_AHEAD) {
+            var row = compute();
+            if (row == null) {
+                return;
+            }
+            ahead.add(row);
+            bytes += Rows.bytesOf(row);
+        }
     }
 
     /** Makes this the answer of a sample, if it is still fresh enough once its first rows are there. */

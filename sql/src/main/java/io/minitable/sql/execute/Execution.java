@@ -1,12 +1,9 @@
 package io.minitable.sql.execute;
 
 import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
-import io.minitable.engine.Engine;
-import io.minitable.engine.EngineSession;
 import io.minitable.engine.LoneRow;
-import io.minitable.engine.ResultCursor;
 import io.minitable.engine.RowBatches;
+import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Refusal;
@@ -25,32 +22,24 @@ import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a plan, which owns the feeds of its reads and its session in the engine. */
+/** One run of a plan, which owns the feeds of its reads and its session in a worker. */
 final class Execution implements AutoCloseable {
     private static final int MAX_DIRECT_ROWS = 5_000;
+    private static final long MAX_DIRECT_BYTES = 8 << 20;
 
-    private final Engine engine;
+    private final WorkerSession session;
     private final Cancellation cancellation;
     private final Map<String, Feed> feeds = new LinkedHashMap<>();
-    private final Runnable whenClosed;
-    private @Nullable EngineSession session;
-    private boolean foundNoRoom;
-    private boolean isClosed;
+    private boolean usesEngine;
 
-    Execution(Engine engine, Cancellation cancellation, Runnable whenClosed) {
-        this.engine = engine;
+    Execution(WorkerSession session, Cancellation cancellation) {
+        this.session = session;
         this.cancellation = cancellation;
-        this.whenClosed = whenClosed;
     }
 
     /** Whether the rows are computed by the engine as they are read. */
     boolean usesEngine() {
-        return session != null;
-    }
-
-    /** Whether the gateway's engine, not a server's, ran out of memory or of room to spill. */
-    boolean foundNoRoom() {
-        return foundNoRoom;
+        return usesEngine;
     }
 
     void add(Read read, Feed feed) {
@@ -59,7 +48,7 @@ final class Execution implements AutoCloseable {
 
     /** Starts the final query over the feeds. Its values are still in the engine's forms. */
     Rows start(Relation finalQuery) {
-        if (session != null) {
+        if (usesEngine) {
             return query(finalQuery);
         }
         if (DirectQuery.canRun(finalQuery)
@@ -67,70 +56,71 @@ final class Execution implements AutoCloseable {
                         || readAhead(MAX_DIRECT_ROWS).isPresent())) {
             return new DirectQuery(feeds).run(finalQuery);
         }
-        Optional<LoneRow> row = feeds.size() == 1 && LoneRowQuery.canRun(finalQuery) ? loneRow() : Optional.empty();
-        if (row.isPresent()) {
-            return inEngine(() -> LoneRowQuery.run(finalQuery, row.get(), engine.plans(), cancellation));
+        Optional<RowBatch> row = feeds.size() == 1 && LoneRowQuery.canRun(finalQuery) ? loneRow() : Optional.empty();
+        Optional<String> sql = row.flatMap(LoneRow::of).map(lone -> LoneRowQuery.sql(finalQuery, lone));
+        if (sql.isPresent()) {
+            return Rows.of(inEngine(() -> session.queryLoneRow(sql.get(), row.orElseThrow()))
+                    .iterator());
         }
         return query(finalQuery);
     }
 
     /** Runs a query in the engine, which ends any earlier one. The feeds are loaded once, for them all. */
     Rows query(Relation query) {
-        boolean isLoaded = session != null;
-        EngineSession opened = session == null ? engine.session() : session;
-        session = opened;
-        Runnable interrupter = opened::cancel;
-        ResultCursor cursor = cancellation.interruptibly(interrupter, () -> {
-            if (!isLoaded) {
-                feeds.forEach((name, feed) -> load(opened, name, feed));
-            }
-            return inEngine(() -> opened.query(DuckDbSql.query(query)));
-        });
-        return () -> cancellation.<@Nullable Object @Nullable []>interruptibly(
-                interrupter, () -> this.<@Nullable Object @Nullable []>inEngine(cursor::next));
+        if (!usesEngine) {
+            usesEngine = true;
+            feeds.forEach(this::load);
+        }
+        Rows rows = Rows.of(inEngine(() -> session.queryValues(DuckDbSql.query(query))));
+        return () -> this.<@Nullable Object @Nullable []>inEngine(rows::next);
     }
 
     private <T extends @Nullable Object> T inEngine(Supplier<T> work) {
         try {
-            return work.get();
+            return cancellation.interruptibly(session::cancel, work);
         } catch (MinitableException failure) {
-            foundNoRoom = failure.is(SqlState.OUT_OF_MEMORY) || failure.is(SqlState.DISK_FULL);
             throw Refusal.restored(failure);
         }
     }
 
-    private Optional<LoneRow> loneRow() {
+    private Optional<RowBatch> loneRow() {
         return readAhead(1).stream()
                 .flatMap(List::stream)
                 .filter(chunk -> chunk.rowCount() > 0)
                 .findAny()
-                .flatMap(chunk -> LoneRow.of(encoded(chunk)));
+                .map(Execution::encoded);
     }
 
-    /** All the chunks of the feeds, unless they have more rows than this. What it has read is fed again. */
+    /** All the chunks of the feeds, unless they have more rows than this, or are large. What it has read is fed again. */
     private Optional<List<Feed.Chunk>> readAhead(int maxRows) {
         List<Feed.Chunk> all = new ArrayList<>();
         long rows = 0;
+        long bytes = 0;
         for (Map.Entry<String, Feed> entry : feeds.entrySet()) {
             Feed feed = entry.getValue();
             Queue<Feed.Chunk> ahead = new ArrayDeque<>();
-            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = rows <= maxRows ? feed.next() : null) {
+            while (rows <= maxRows && bytes <= MAX_DIRECT_BYTES) {
+                Feed.Chunk chunk = feed.next();
+                if (chunk == null) {
+                    break;
+                }
                 ahead.add(chunk);
                 rows += chunk.rowCount();
+                bytes += switch (chunk) {
+                    case Feed.Chunk.Encoded(RowBatch batch) -> batch.getCells().size();
+                    case Feed.Chunk.Decoded decoded ->
+                        decoded.rows().stream().mapToLong(Rows::bytesOf).sum();
+                };
             }
             all.addAll(ahead);
             entry.setValue(feed.after(ahead));
         }
-        return rows <= maxRows ? Optional.of(all) : Optional.empty();
+        return rows <= maxRows && bytes <= MAX_DIRECT_BYTES ? Optional.of(all) : Optional.empty();
     }
 
-    private void load(EngineSession target, String name, Feed feed) {
+    private void load(String name, Feed feed) {
         for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
-            RowBatch batch = encoded(chunk);
-            var _ = inEngine(() -> {
-                target.load(name, batch);
-                return batch;
-            });
+            session.load(name, encoded(chunk));
         }
     }
 
@@ -152,18 +142,16 @@ final class Execution implements AutoCloseable {
         return converted;
     }
 
+    /** Ends this run, and leaves the session for another. */
+    void closeFeeds() {
+        feeds.values().forEach(Feed::close);
+        feeds.clear();
+    }
+
     @Override
     public void close() {
-        if (isClosed) {
-            return;
-        }
-        isClosed = true;
-        try (EngineSession _ = session) {
-            feeds.values().forEach(Feed::close);
-            feeds.clear();
-            session = null;
-        } finally {
-            whenClosed.run();
+        try (session) {
+            closeFeeds();
         }
     }
 }

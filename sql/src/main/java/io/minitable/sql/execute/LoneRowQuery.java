@@ -1,10 +1,7 @@
 package io.minitable.sql.execute;
 
-import io.minitable.engine.KeptPlans;
 import io.minitable.engine.LoneRow;
-import io.minitable.engine.RowBatches;
 import io.minitable.sql.emit.DuckDbSql;
-import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.function.Allowance;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Merge;
@@ -39,15 +36,12 @@ final class LoneRowQuery {
         return part instanceof Scalar.Subquery || (part instanceof Scalar.Call call && Allowance.builds(call));
     }
 
-    static Rows run(Relation query, LoneRow row, KeptPlans plans, Cancellation cancellation) {
+    static String sql(Relation query, LoneRow row) {
         Relation overRow = Trees.rewrite(
                 query,
                 operator -> operator instanceof Relation.Raw read
                         ? new Relation.Raw(row.relation(), read.columns())
                         : operator);
-        try (KeptPlans.Loan plan = plans.borrow(DuckDbSql.query(overRow))) {
-            return cancellation.interruptibly(
-                    plan::cancel, () -> Rows.of(RowBatches.values(plan.run(row)).iterator()));
-        }
+        return DuckDbSql.query(overRow);
     }
 }

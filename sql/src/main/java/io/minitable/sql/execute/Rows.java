@@ -1,6 +1,7 @@
 package io.minitable.sql.execute;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,20 @@ interface Rows {
 
     static Rows of(Iterator<@Nullable Object[]> rows) {
         return () -> rows.hasNext() ? rows.next() : null;
+    }
+
+    /** About how much of the heap a row or a value takes. */
+    static long bytesOf(@Nullable Object value) {
+        return 16
+                + switch (value) {
+                    case String text -> text.length();
+                    case byte[] bytes -> bytes.length;
+                    case Object[] row ->
+                        Arrays.stream(row).mapToLong(Rows::bytesOf).sum();
+                    case List<?> elements ->
+                        elements.stream().mapToLong(Rows::bytesOf).sum();
+                    case null, default -> 0;
+                };
     }
 
     /** The remaining rows, in a list that may be changed. */

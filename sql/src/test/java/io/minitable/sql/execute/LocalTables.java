@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -13,6 +14,8 @@ import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.query.GroupCuts;
 import io.minitable.engine.query.PartialSql;
+import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.RowBatch;
@@ -29,7 +32,6 @@ import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Findings;
-import io.minitable.sql.estimate.Formula;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
@@ -66,6 +68,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalTables implements AutoCloseable {
     private final Engine engine;
+    private final EngineWorkers workers;
     private final Map<String, Stored> tables = new LinkedHashMap<>();
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
     private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
@@ -76,7 +79,12 @@ final class LocalTables implements AutoCloseable {
 
     LocalTables(Path directory) {
         engine = Engine.open(directory, 512L << 20, 2);
-        Formula.defineIn(engine);
+        workers = new EngineWorkers(
+                directory.resolve("workers"),
+                new WorkerOptions(512L << 20, 2, Duration.ofMinutes(1), true, List.of(Engines.Setup.class)),
+                Thread::startVirtualThread,
+                new SimpleMeterRegistry(),
+                "gateway");
     }
 
     void create(String name, TableSchema schema, boolean hasSample, Stream<List<@Nullable Object>> rows) {
@@ -116,7 +124,7 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<@Nullable Object[]> runLocally(Plan plan) {
-        return Surveyor.run(plan, new Execution(engine, new Cancellation(), () -> {}));
+        return Surveyor.run(plan, new Execution(workers.session(), new Cancellation()));
     }
 
     Map<StoredColumn, ColumnTail> tails(PreparedQuery query) {
@@ -199,7 +207,7 @@ final class LocalTables implements AutoCloseable {
     private List<List<@Nullable Object>> execute(
             PreparedQuery query, Relation finalQuery, Consumer<Execution> feeding) {
         var cancellation = new Cancellation();
-        try (var execution = new Execution(engine, cancellation, () -> {})) {
+        try (var execution = new Execution(workers.session(), cancellation)) {
             feeding.accept(execution);
             var answer = new Answer(execution, PreparedQuery.withAge(finalQuery, null), query, cancellation);
             List<List<@Nullable Object>> rows = new ArrayList<>();
@@ -292,6 +300,7 @@ final class LocalTables implements AutoCloseable {
 
     @Override
     public void close() {
+        workers.close();
         engine.close();
     }
 }
