@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,8 +35,11 @@ class CoverageThroughSqlTest {
     private static final long SEED = Long.getLong("coverage.seed", 1);
     private static final TestCluster cluster = TestCluster.shared();
 
-    /** A distinct count's interval must span the tables that a sample cannot tell apart, and these lie inside it. */
-    private static final List<String> MAY_HOLD_ALWAYS = List.of("count(DISTINCT host)", "count(DISTINCT visitor)");
+    /**
+     * A distinct count's interval must span the tables that a sample cannot tell apart, and these lie inside it. A ratio or a
+     * difference of a few rows adds up what its two sides allow for skewness.
+     */
+    private static final Pattern MAY_HOLD_ALWAYS = Pattern.compile("DISTINCT|\\) [/-] [a-z]");
 
     /** A side that is open is infinite. */
     private record Trial(double truth, double estimate, double low, double high) {}
@@ -44,12 +48,13 @@ class CoverageThroughSqlTest {
     static void load() throws SQLException, IOException {
         cluster.execute("""
                 CREATE TABLE trials (trial int, id bigint, score float8, bytes bigint, links int, gain float8, host int,
-                    visitor int, paid float8, reach float8, PRIMARY KEY (trial, id))""");
+                    visitor int, paid float8, reach float8, jackpot float8, PRIMARY KEY (trial, id))""");
         var random = new SplittableRandom(SEED);
+        var rare = new SplittableRandom(-SEED);
         try (Connection connection = cluster.connect()) {
             for (int first = 0; first < GROUPS; first += 20) {
                 String rows = IntStream.range(first * GROUP_ROWS, Math.min(first + 20, GROUPS) * GROUP_ROWS)
-                        .mapToObj(row -> row(row / GROUP_ROWS, random))
+                        .mapToObj(row -> row(row / GROUP_ROWS, random, rare))
                         .collect(joining());
                 connection
                         .unwrap(PGConnection.class)
@@ -60,7 +65,7 @@ class CoverageThroughSqlTest {
         cluster.createSamples("trials", RATES.getLast());
     }
 
-    private static String row(int trial, RandomGenerator random) {
+    private static String row(int trial, RandomGenerator random, RandomGenerator rare) {
         double score = Math.sqrt(random.nextDouble());
         long bytes = (long) exp(random.nextGaussian(9, 1.7));
         int links = (int) Math.min(1e9, 3 * Math.expm1(random.nextExponential() / 1.45));
@@ -69,7 +74,9 @@ class CoverageThroughSqlTest {
         int visitor = random.nextInt(GROUP_ROWS / 5);
         double paid = random.nextExponential() * (random.nextInt(500) == 0 ? 100 : 1);
         double reach = exp(random.nextExponential() / 1.1);
-        return List.of(trial, random.nextLong(), score, bytes, links, gain, host, visitor, paid, reach).stream()
+        double jackpot = rare.nextDouble() * (rare.nextInt(5_000) == 0 ? 2_000 : 1);
+        return List.of(trial, random.nextLong(), score, bytes, links, gain, host, visitor, paid, reach, jackpot)
+                .stream()
                 .map(String::valueOf)
                 .collect(joining(",", "", "\n"));
     }
@@ -85,12 +92,25 @@ class CoverageThroughSqlTest {
                 "sum(links)",
                 "sum(paid)",
                 "sum(reach)",
+                "sum(jackpot)",
+                "sum(paid * score)",
                 "avg(score)",
                 "avg(gain)",
                 "avg(bytes)",
                 "avg(links)",
                 "avg(paid)",
                 "avg(reach)",
+                "avg(jackpot)",
+                "sum(bytes) / 1e9",
+                "100.0 * count(*) FILTER (WHERE score < 0.7) / count(*)",
+                "1.0 * count(*) FILTER (WHERE score > 0.2) / count(*)",
+                "sum(score) / count(*)",
+                "sum(jackpot) / nullif(sum(score), 0)",
+                "1.0 * sum(bytes) / nullif(sum(links), 0)",
+                "sum(bytes) FILTER (WHERE score < 0.7) / sum(bytes)",
+                "sum(gain) - 2 * sum(score)",
+                "avg(gain) FILTER (WHERE score < 0.7) - avg(gain) + 1",
+                "count(*) / sum(count(*)) OVER (PARTITION BY trial / 2)",
                 "percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes)",
                 "percentile_cont(0.95) WITHIN GROUP (ORDER BY bytes)",
                 "count(DISTINCT host)",
@@ -111,7 +131,7 @@ class CoverageThroughSqlTest {
         System.out.println(cells.stream()
                 .map(CoverageThroughSqlTest::describe)
                 .collect(joining(" | ", "| `" + aggregate + "` | ", " |")));
-        double most = MAY_HOLD_ALWAYS.contains(aggregate) ? 1 : 0.99 + chance(0.99);
+        double most = MAY_HOLD_ALWAYS.matcher(aggregate).find() ? 1 : 0.99 + chance(0.99);
         assertThat(cells).allSatisfy(trials -> assertThat(coverage(trials)).isBetween(0.93 - chance(0.93), most));
     }
 
@@ -153,7 +173,7 @@ class CoverageThroughSqlTest {
     private static Trial trial(List<String> row, List<List<String>> truths) {
         return new Trial(
                 Double.parseDouble(truths.get(Integer.parseInt(row.getFirst())).get(1)),
-                Double.parseDouble(row.get(1)),
+                row.get(1) == null ? Double.NaN : Double.parseDouble(row.get(1)),
                 row.get(2) == null ? Double.NEGATIVE_INFINITY : Double.parseDouble(row.get(2)),
                 row.get(3) == null ? Double.POSITIVE_INFINITY : Double.parseDouble(row.get(3)));
     }

@@ -84,13 +84,10 @@ final class CallBinder {
 
     private Scalar unary(Name name, Scalar argument) {
         return switch (name.name()) {
-            case "minitable_low", "minitable_high" -> {
-                if (!(argument instanceof Aggregate aggregate) || aggregate.side() != Scalar.Side.ESTIMATE) {
-                    throw Errors.unsupported(
-                            name + " of anything but one aggregate", "Write, for example, " + name + "(count(*)).");
-                }
-                yield aggregate.withSide(name.name().equals("minitable_low") ? Scalar.Side.LOW : Scalar.Side.HIGH);
-            }
+            case "minitable_low", "minitable_high" ->
+                argument instanceof Aggregate aggregate && aggregate.side() == Scalar.Side.ESTIMATE
+                        ? aggregate.withSide(name.name().equals("minitable_low") ? Scalar.Side.LOW : Scalar.Side.HIGH)
+                        : scalar(name, List.of(typing.resolved(argument)));
             case "pg_typeof" -> {
                 if (Scalars.contains(argument, ArrayFunctions::returnsSet)) {
                     throw Errors.unsupported("pg_typeof of a set");

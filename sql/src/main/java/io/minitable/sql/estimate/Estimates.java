@@ -13,6 +13,7 @@ import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,6 +97,10 @@ public record Estimates(
             } else if (kind == Kind.TOTAL || kind == Kind.STATISTIC) {
                 values.put(rows.columns().get(i), kind == Kind.TOTAL);
             }
+        }
+        // A test of a bound is the analyst's own allowance for the error, and is meant to depend on the rate.
+        if (Probe.hasUntested(rows, Variant::isBound, _ -> false)) {
+            values.keySet().removeIf(column -> column.type().equals(SqlType.BOOLEAN));
         }
         boolean isStatistic = result.shape() == Shape.COMPLETE
                 || (result.shape().isGroups()

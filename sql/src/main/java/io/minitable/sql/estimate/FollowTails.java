@@ -140,11 +140,14 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return new TailGroups(
                 new Aggregation(rows.relation, keys, sets, aggregates),
                 Scalars.and(matched.entrySet().stream()
-                        .<Scalar>map(pair -> new Scalar.Raw(
-                                "({0} IS NOT DISTINCT FROM {1})",
-                                List.of(pair.getKey(), pair.getValue()), SqlType.BOOLEAN))
+                        .map(pair -> same(pair.getKey(), pair.getValue()))
                         .toList()),
                 wanted);
+    }
+
+    /** Whether two keys are of one group. */
+    static Scalar same(Scalar one, Scalar other) {
+        return new Scalar.Raw("({0} IS NOT DISTINCT FROM {1})", List.of(one, other), SqlType.BOOLEAN);
     }
 
     private Binding list(Binding wanted, Scalar value, Variable weight, Set<Variable> usable) {

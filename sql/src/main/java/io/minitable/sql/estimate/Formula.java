@@ -9,6 +9,7 @@ import io.minitable.sql.statistics.Counts;
 import io.minitable.sql.statistics.Frequencies;
 import io.minitable.sql.statistics.GroupTail;
 import io.minitable.sql.statistics.Moments;
+import io.minitable.sql.statistics.Propagation;
 import io.minitable.sql.statistics.Quantiles;
 import io.minitable.sql.statistics.TableTail;
 import io.minitable.sql.tree.Scalar;
@@ -29,6 +30,7 @@ public enum Formula {
     COUNT(inputs -> Counts.bounds(inputs[1], inputs[0])),
     SUM(inputs -> amounts(inputs).sumLow(), inputs -> amounts(inputs).sumHigh()),
     AVERAGE(inputs -> amounts(inputs).averageLow(), inputs -> amounts(inputs).averageHigh()),
+    EXPRESSION(inputs -> new Propagation(inputs).low(), inputs -> new Propagation(inputs).high()),
     DISTINCT(inputs -> frequencies(inputs).bounds(inputs[0])),
     QUANTILE_RANK(inputs -> Quantiles.ranks(inputs[1], inputs[2], inputs[0]));
 

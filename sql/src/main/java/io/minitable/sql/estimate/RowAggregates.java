@@ -60,6 +60,17 @@ final class RowAggregates {
     }
 
     Read estimate(Aggregate written) {
+        Read read = valueOf(written);
+        return written.side() == Side.ESTIMATE
+                ? read
+                : new Read(
+                        Variant.bound(
+                                read.scalar(),
+                                valueOf(written.withSide(Side.ESTIMATE)).scalar()),
+                        read.meaning());
+    }
+
+    private Read valueOf(Aggregate written) {
         String name = written.name();
         if (name.equals(ScaleAggregates.SAMPLE_ROWS)) {
             return new Read(aggregates.add(Aggregates.countRows(written.filter())), Meaning.STATISTIC);

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -27,6 +28,7 @@ public record Variant(int parts, int mask, Doubt doubt) {
     private static final String INCLUDES = PREFIX + "includes";
     private static final String UNLESS_THIN = PREFIX + "unless thin";
     private static final String UNLESS_UNSEEN = PREFIX + "unless unseen";
+    private static final String BOUND = PREFIX + "bound";
     private static final String SUSPECT = PREFIX + "suspect";
 
     /** What a variant does not believe. Each includes the one before. */
@@ -66,6 +68,11 @@ public record Variant(int parts, int mask, Doubt doubt) {
         return marker(SUSPECT, value);
     }
 
+    /** A bound, which a part of the sample draws in towards its estimate, so that it does not drift with the rate. */
+    static Scalar bound(Scalar bound, Scalar estimate) {
+        return Numbers.isNumber(bound.type()) ? marker(BOUND, bound, estimate) : bound;
+    }
+
     private static Scalar marker(String name, Scalar... arguments) {
         return new Call(name, List.of(arguments), arguments[0].type());
     }
@@ -79,6 +86,10 @@ public record Variant(int parts, int mask, Doubt doubt) {
         return isSuspect(scalar)
                 || (scalar instanceof Call call
                         && Set.of(UNLESS_THIN, UNLESS_UNSEEN).contains(call.name()));
+    }
+
+    static boolean isBound(Scalar scalar) {
+        return scalar instanceof Call call && call.name().equals(BOUND);
     }
 
     static boolean isSuspect(Scalar scalar) {
@@ -105,6 +116,7 @@ public record Variant(int parts, int mask, Doubt doubt) {
         int factor = parts / Integer.bitCount(mask);
         String template = switch (call.name()) {
             case WEIGHTED -> factor == 1 ? null : "{0} * " + factor;
+            case BOUND -> factor == 1 ? null : "({1} + ({0} - {1}) / sqrt(" + factor + "))";
             case SHARE -> factor == 1 ? null : "{0} / " + factor;
             case INCLUDES -> factor == 1 ? null : "((CAST(" + mask + " AS BIGINT) >> {1}) & 1) = 1";
             case UNLESS_THIN -> doubt == Doubt.NONE ? null : "CASE WHEN {1} THEN {2} ELSE {0} END";

@@ -4,6 +4,7 @@ import io.minitable.core.Rate;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;
+import io.minitable.sql.estimate.BoundExpressions;
 import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.Probe;
@@ -45,9 +46,10 @@ record PreparedQuery(
 
     private static PreparedQuery of(
             BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities, Findings findings) {
-        Relation relation = PushFiltersDown.apply(Trees.rewrite(query.relation(), PreparedQuery::emptyAtZeroPercent));
-        Origins origins = Origins.choose(relation, settings, catalog);
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
+        Relation relation = PushFiltersDown.apply(BoundExpressions.apply(
+                Trees.rewrite(query.relation(), PreparedQuery::emptyAtZeroPercent), query.variables(), rate));
+        Origins origins = Origins.choose(relation, settings, catalog);
         Estimates estimates = Estimates.of(
                 relation,
                 query.variables(),

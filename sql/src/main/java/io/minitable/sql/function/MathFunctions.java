@@ -21,6 +21,8 @@ final class MathFunctions {
         integers(registry);
         floats(registry);
         registry.expand("+(T) T T=int2|int4|int8|numeric|float4|float8", (_, arguments) -> arguments.getFirst());
+        // Over samples these are rewritten. Anywhere else, a value is its own bound.
+        registry.defineLenient("minitable_low,minitable_high(any) $0", call -> call.fill("{0}"));
         registry.alias("@(T) T T=int2|int4|int8|numeric|float4|float8", "abs");
         registry.alias("mod(T, T) T T=int2|int4|int8|numeric", "%");
         registry.alias("^,pow(T, T) T T=float8|numeric", "power");

@@ -1,0 +1,139 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the bounds of an expression add to one aggregation: its aggregates' bounds, and the sums behind their covariances. */
+final class AddedAggregates {
+    private final Aggregation aggregation;
+    private final Aggregates added;
+    private final @Nullable AddedAggregates finer;
+
+    /** If this aggregation adds up the groups of another, that one is the {@code finer}. */
+    AddedAggregates(Aggregation aggregation, @Nullable AddedAggregates finer, Variables variables) {
+        this.aggregation = aggregation;
+        this.finer = finer;
+        this.added = new Aggregates(variables);
+    }
+
+    /** The aggregation, over this input, with the additions. */
+    Aggregation over(Relation input) {
+        List<Binding> all = new ArrayList<>(aggregation.aggregates());
+        all.addAll(added.bindings());
+        return new Aggregation(input, aggregation.keys(), aggregation.groupingSets(), all);
+    }
+
+    Aggregation aggregation() {
+        return aggregation;
+    }
+
+    Term term(Aggregate aggregate) {
+        if (aggregate.side() != Side.ESTIMATE
+                || Set.of("grouping", ScaleAggregates.SAMPLE_ROWS).contains(aggregate.name())) {
+            return Term.exact(added.add(aggregate));
+        }
+        return new Term(
+                added.add(aggregate),
+                added.add(aggregate.withSide(Side.LOW)),
+                added.add(aggregate.withSide(Side.HIGH)),
+                isLinear(aggregate) ? new Term.Fold(aggregate, this) : null);
+    }
+
+    /** Whether its error is a sum over the sampled rows, which one more sum can measure. */
+    boolean isLinear(Aggregate aggregate) {
+        return Set.of("count", "sum", "avg").contains(aggregate.name())
+                && !aggregate.distinct()
+                && Numbers.isNumber(aggregate.type())
+                && aggregate.children().stream().noneMatch(Scalars::isVolatile)
+                && isPlainRows(aggregation.input());
+    }
+
+    private static boolean isPlainRows(Relation rows) {
+        return !(rows instanceof Aggregation || (rows instanceof Join join && join.kind() != JoinKind.INNER))
+                && rows.inputs().stream().allMatch(AddedAggregates::isPlainRows);
+    }
+
+    /** Whether it is a count, or a sum with no negative value. */
+    Scalar isPositiveTotal(Aggregate aggregate) {
+        return aggregate.name().equals("avg")
+                ? Numbers.real(0)
+                : real("coalesce({0}, 0) = 0", sum(real("least({0}, 0)", valueOf(aggregate)), aggregate, aggregate));
+    }
+
+    /** The sum, over the rows that two estimates share, of the product of what each row adds to them. */
+    static Optional<Scalar> products(Term.Fold one, Term.Fold other) {
+        if (one.owner().equals(other.owner()) || one.owner().equals(other.owner().finer)) {
+            return Optional.of(one.owner().products(one.aggregate(), other.aggregate()));
+        }
+        return other.owner().equals(one.owner().finer) ? products(other, one) : Optional.empty();
+    }
+
+    /** A row adds its value to a total, and its distance from the mean, over the count, to an average. */
+    private Scalar products(Aggregate one, Aggregate other) {
+        if (other.name().equals("avg") && !one.name().equals("avg")) {
+            return products(other, one);
+        }
+        Scalar both = sum(real("{0} * {1}", valueOf(one), valueOf(other)), one, other);
+        if (!one.name().equals("avg")) {
+            return both;
+        }
+        Scalar centred = real("{0} - {1} * {2}", both, added.add(one), sum(valueOf(other), one, other));
+        if (other.name().equals("avg")) {
+            centred = real(
+                    "({0} - {1} * ({2} - {3} * {4})) / {5}",
+                    centred,
+                    added.add(other),
+                    sum(valueOf(one), one, other),
+                    added.add(one),
+                    sum(Numbers.real(1), one, other),
+                    sum(Numbers.real(1), other, other));
+        }
+        return real("{0} / {1}", centred, sum(Numbers.real(1), one, one));
+    }
+
+    private static Scalar valueOf(Aggregate aggregate) {
+        return aggregate.name().equals("count")
+                ? Numbers.real(1)
+                : real("{0}", aggregate.arguments().getFirst());
+    }
+
+    /** Over the rows that count for both. */
+    private Scalar sum(Scalar value, Aggregate one, Aggregate other) {
+        List<Scalar> conditions = Stream.of(one, other)
+                .flatMap(aggregate -> Stream.concat(
+                        Stream.of(aggregate.filter()).filter(Objects::nonNull),
+                        aggregate.arguments().stream()
+                                .map(argument ->
+                                        new Scalar.Raw("({0} IS NOT NULL)", List.of(argument), SqlType.BOOLEAN))))
+                .distinct()
+                .toList();
+        Scalar filter = conditions.isEmpty() ? null : Scalars.and(conditions);
+        return real("coalesce({0}, 0)", added.add(Aggregates.call("sum", filter, SqlType.DOUBLE, real("{0}", value))));
+    }
+
+    /** An expression in doubles, whatever the operands' types. */
+    static Scalar real(String template, Scalar... operands) {
+        return new Scalar.Raw(
+                "CAST(" + template.replaceAll("\\{\\d+}", "CAST($0 AS DOUBLE)") + " AS DOUBLE)",
+                List.of(operands),
+                SqlType.DOUBLE);
+    }
+}

@@ -1,0 +1,270 @@
+package io.minitable.sql.estimate;
+
+import static io.minitable.sql.estimate.AddedAggregates.real;
+
+import io.minitable.core.Rate;
+import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.statistics.Propagation;
+import io.minitable.sql.statistics.Propagation.Operator;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Writes the bound of an expression as a {@link Propagation} of its {@link Terms}. What it cannot follow is open. */
+final class BoundArithmetic {
+    /** Of an expression's parts, once its columns are replaced by their definitions. */
+    private static final int MAX_PARTS = 300;
+
+    private static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "ceiling");
+
+    private final Terms terms;
+    private final Rate rate;
+    private int parts;
+
+    BoundArithmetic(Terms terms, Rate rate) {
+        this.terms = terms;
+        this.rate = rate;
+    }
+
+    /** It has the value's type, and is NULL for an open side. */
+    Scalar bound(Side side, Scalar value) {
+        parts = 0;
+        return boundOf(side, value);
+    }
+
+    private Scalar boundOf(Side side, Scalar value) {
+        if (!terms.isEstimate(value)) {
+            return value;
+        }
+        if (++parts > MAX_PARTS) {
+            return Term.open(value).side(side);
+        }
+        Optional<Scalar> definition = terms.definitionOf(value);
+        if (definition.isPresent()) {
+            return boundOf(side, definition.get());
+        }
+        return switch (value) {
+            case Cast cast when isNumeric(cast) -> fitted(boundOf(side, cast.value()), cast.type());
+            case Call call
+            when keepsOrder(call) ->
+                call.map(argument -> argument.equals(call.arguments().getFirst()) ? boundOf(side, argument) : argument);
+            case Call call when call.name().equals("case") && isGuard(call) -> ofBranches(side, call);
+            case Call call
+            when Numbers.isNumber(call.type()) -> {
+                var program = new Program();
+                program.add(call);
+                yield fitted(program.call(side), call.type());
+            }
+            default -> terms.termOf(value).side(side);
+        };
+    }
+
+    private static boolean isNumeric(Cast cast) {
+        return Numbers.isNumber(cast.type()) && Numbers.isNumber(cast.value().type());
+    }
+
+    static boolean rounds(Cast cast) {
+        SqlType from = cast.value().type();
+        return Numbers.isExact(cast.type())
+                && (!Numbers.isExact(from) || from.scale() > cast.type().scale());
+    }
+
+    /** A bound that the type cannot hold is open. */
+    private static Scalar fitted(Scalar bound, SqlType type) {
+        return new Scalar.Raw("TRY_CAST({0} AS " + DuckDbSql.type(type) + ")", List.of(bound), type);
+    }
+
+    private boolean keepsOrder(Call call) {
+        return ROUNDING.contains(call.name())
+                && call.arguments().stream().skip(1).noneMatch(terms::isEstimate);
+    }
+
+    /** Whether its conditions are exact, or only tell zero or NULL from the rest, as before a division. */
+    private boolean isGuard(Call choice) {
+        List<Scalar> arguments = choice.arguments();
+        for (int i = 0; i + 1 < arguments.size(); i += 2) {
+            if (terms.isEstimate(arguments.get(i)) && !testsForNothing(arguments.get(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean testsForNothing(Scalar condition) {
+        return condition instanceof Call call
+                && switch (call.name()) {
+                    case "not", "and", "or" -> call.arguments().stream().allMatch(BoundArithmetic::testsForNothing);
+                    case "is null" -> true;
+                    case "=", "<>", ">" -> Growth.isNothing(call.arguments().getLast());
+                    default -> false;
+                };
+    }
+
+    /** A constant that fills in for an estimate says nothing of what the source has there. */
+    private Scalar ofBranches(Side side, Call choice) {
+        List<Scalar> arguments = new ArrayList<>(choice.arguments());
+        boolean isChosenByEstimate = false;
+        for (int i = 0; i < arguments.size(); i++) {
+            Scalar argument = arguments.get(i);
+            if (i % 2 == 0 && i < arguments.size() - 1) {
+                isChosenByEstimate |= terms.isEstimate(argument);
+            } else {
+                boolean isFiller = isChosenByEstimate && !terms.isEstimate(argument);
+                arguments.set(i, isFiller ? Term.open(argument).side(side) : boundOf(side, argument));
+            }
+        }
+        return new Call(choice.name(), arguments, choice.type());
+    }
+
+    /** An expression in postfix form. */
+    private final class Program {
+        private final List<Term> operands = new ArrayList<>();
+        private final List<Integer> codes = new ArrayList<>();
+
+        void add(Scalar value) {
+            if (!terms.isEstimate(value)) {
+                add(Term.exact(value));
+            } else if (++parts > MAX_PARTS) {
+                add(Term.open(value));
+            } else if (terms.definitionOf(value).isPresent()) {
+                add(terms.definitionOf(value).orElseThrow());
+            } else if (value instanceof Cast cast && isNumeric(cast)) {
+                add(cast.value());
+                addRounding(rounds(cast) ? Math.pow(10, -cast.type().scale()) / 2 : 0);
+            } else if (value instanceof Call call) {
+                add(call);
+            } else {
+                add(value instanceof Cast ? unknown() : terms.termOf(value));
+            }
+        }
+
+        void add(Call call) {
+            List<Scalar> arguments = call.arguments();
+            Scalar first = arguments.getFirst();
+            Scalar last = arguments.getLast();
+            boolean isUnary = arguments.size() == 1;
+            if (!call.name().equals("case") && !arguments.stream().allMatch(each -> Numbers.isNumber(each.type()))) {
+                add(unknown());
+                return;
+            }
+            switch (call.name()) {
+                case "+" -> add(Operator.PLUS, first, last);
+                case "-" -> add(Operator.MINUS, isUnary ? Numbers.real(0) : first, last);
+                case "*" -> add(Operator.TIMES, first, last);
+                case "/" -> {
+                    add(Operator.OVER, first, last);
+                    addRounding(call.type().isInteger() ? 1 : 0);
+                }
+                case "power", "pow", "^" -> add(Operator.POWER, first, last);
+                case "sqrt" -> add(Operator.POWER, first, Numbers.real(0.5));
+                case "exp" -> add(Operator.POWER, Numbers.real(Math.E), first);
+                case "ln" -> add(Operator.LOGARITHM, Numbers.real(Math.E), first);
+                case "log", "log10" -> add(Operator.LOGARITHM, isUnary ? Numbers.real(10) : first, last);
+                // They only replace a value that is missing, or that could not be divided by.
+                case "coalesce", "nullif" -> add(first);
+                case "abs" -> add(absolute(call, whole(first)));
+                case "least", "greatest" -> add(extreme(call));
+                case "case" -> add(isGuard(call) ? whole(call) : unknown());
+                case String _
+                when keepsOrder(call) && (isUnary || last instanceof Constant) -> {
+                    add(first);
+                    addRounding(
+                            last instanceof Constant(Number digits, var _) ? Math.pow(10, -digits.doubleValue()) : 1);
+                }
+                default -> add(unknown());
+            }
+        }
+
+        private void add(Operator operator, Scalar left, Scalar right) {
+            add(left);
+            add(right);
+            codes.add(operator.code());
+        }
+
+        private void addRounding(double step) {
+            if (step > 0) {
+                codes.add(operands.size());
+                operands.add(new Term(Numbers.real(0), Numbers.real(-step), Numbers.real(step), null));
+                codes.add(Operator.PLUS.code());
+            }
+        }
+
+        private void add(Term term) {
+            if (!operands.contains(term)) {
+                operands.add(term);
+            }
+            codes.add(operands.indexOf(term));
+        }
+
+        private static Term unknown() {
+            return Term.open(new Constant(null, SqlType.DOUBLE));
+        }
+
+        private Term whole(Scalar value) {
+            return new Term(value, lowOf(boundOf(Side.LOW, value)), highOf(boundOf(Side.HIGH, value)), null);
+        }
+
+        private static Term absolute(Call call, Term signed) {
+            return new Term(
+                    call,
+                    real("greatest({0}, -{1}, 0)", signed.low(), signed.high()),
+                    real("greatest(-{0}, {1})", signed.low(), signed.high()),
+                    null);
+        }
+
+        private Term extreme(Call call) {
+            String template = call.name() + "({0}, {1})";
+            return call.arguments().stream()
+                    .map(this::whole)
+                    .reduce((one, other) -> new Term(
+                            call,
+                            real(template, one.low(), other.low()),
+                            real(template, one.high(), other.high()),
+                            null))
+                    .orElseThrow();
+        }
+
+        private static Scalar lowOf(Scalar bound) {
+            return real("coalesce({0}, '-inf')", bound);
+        }
+
+        private static Scalar highOf(Scalar bound) {
+            return real("coalesce({0}, 'inf')", bound);
+        }
+
+        /** The inputs are in the order that {@link Propagation} reads them. */
+        Scalar call(Side side) {
+            List<Scalar> inputs = new ArrayList<>(List.of(Numbers.real(operands.size())));
+            List<Scalar> pairs = new ArrayList<>();
+            for (int i = 0; i < operands.size(); i++) {
+                Term term = operands.get(i);
+                Term.Fold fold = term.fold();
+                inputs.addAll(List.of(term.value(), lowOf(term.low()), highOf(term.high())));
+                inputs.add(
+                        fold == null
+                                ? Numbers.real(0)
+                                : AddedAggregates.products(fold, fold).orElseThrow());
+                inputs.add(fold == null ? Numbers.real(0) : fold.owner().isPositiveTotal(fold.aggregate()));
+                for (int j = 0; j < i && fold != null; j++) {
+                    List<Scalar> positions = List.of(Numbers.real(i), Numbers.real(j));
+                    Optional.ofNullable(operands.get(j).fold())
+                            .flatMap(other -> AddedAggregates.products(fold, other))
+                            .ifPresent(products -> pairs.addAll(Trees.append(positions, products)));
+                }
+            }
+            inputs.add(Numbers.real(codes.size()));
+            codes.forEach(code -> inputs.add(Numbers.real(code)));
+            inputs.addAll(pairs);
+            return Formula.EXPRESSION.call(side, Numbers.real(rate.fraction().doubleValue()), inputs);
+        }
+    }
+}

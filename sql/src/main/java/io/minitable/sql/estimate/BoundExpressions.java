@@ -1,0 +1,81 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.core.Rate;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.tree.Variables;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Turns {@code minitable_low} and {@code minitable_high} of an expression, or of a subquery's column, into a formula on the
+ * bounds of plain aggregates. It runs before anything is estimated, and adds those aggregates where the others are.
+ *
+ * <pre>
+ * Project[minitable_low(a / b)](Aggregation[a, b])  →  Project[formula(a, a', a'', b, …)](Aggregation[a, a' = low(a), a'' = high(a), b, …])
+ * </pre>
+ */
+public final class BoundExpressions {
+    private static final Map<String, Side> SIDES = Map.of("minitable_low", Side.LOW, "minitable_high", Side.HIGH);
+
+    private final Variables variables;
+    private final Rate rate;
+    private final EstimatedColumns estimated;
+
+    private BoundExpressions(Variables variables, Rate rate, EstimatedColumns estimated) {
+        this.variables = variables;
+        this.rate = rate;
+        this.estimated = estimated;
+    }
+
+    /** With all the rows, every value is its own bound. */
+    public static Relation apply(Relation query, Variables variables, Rate rate) {
+        return rate.isWhole()
+                ? Trees.replaceAll(
+                        query,
+                        part -> sideOf(part).isPresent() ? part.children().getFirst() : part)
+                : new BoundExpressions(variables, rate, new EstimatedColumns(query)).rewrite(query);
+    }
+
+    /** The call as the binder makes it. */
+    static Scalar call(Side side, Scalar value) {
+        return new Call(side == Side.LOW ? "minitable_low" : "minitable_high", List.of(value), value.type());
+    }
+
+    private static Optional<Side> sideOf(Scalar scalar) {
+        return scalar instanceof Call call ? Optional.ofNullable(SIDES.get(call.name())) : Optional.empty();
+    }
+
+    Relation rewrite(Relation relation) {
+        return Trees.rewrite(relation, this::rewriteOperator);
+    }
+
+    private Relation rewriteOperator(Relation operator) {
+        if (operator.scalars().stream()
+                .noneMatch(
+                        scalar -> Scalars.contains(scalar, part -> sideOf(part).isPresent()))) {
+            return operator;
+        }
+        var terms = new Terms(this, operator.inputs(), estimated, variables);
+        var arithmetic = new BoundArithmetic(terms, rate);
+        Relation rewritten = operator.map(
+                        input -> input,
+                        scalar -> Trees.replace(
+                                scalar,
+                                part -> sideOf(part)
+                                        .map(side -> arithmetic.bound(
+                                                side, part.children().getFirst()))
+                                        .orElse(part)))
+                .map(terms::extended, scalar -> scalar);
+        return rewritten.columns().equals(operator.columns())
+                ? rewritten
+                : new Project(rewritten, Binding.passThrough(operator.columns()));
+    }
+}

@@ -1,0 +1,81 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Recursion;
+import io.minitable.sql.tree.Relation.SetOperation;
+import io.minitable.sql.tree.Relation.Unnest;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Knows which columns of a query that is not rewritten yet may be estimates: those made by aggregating a table. */
+final class EstimatedColumns {
+    private final Relation query;
+    private final Set<Variable> estimates = new HashSet<>();
+    private boolean isRead;
+
+    EstimatedColumns(Relation query) {
+        this.query = query;
+    }
+
+    boolean isEstimate(Scalar scalar) {
+        if (!isRead) {
+            isRead = true;
+            read(query);
+        }
+        return Scalars.contains(
+                scalar,
+                part -> estimates.contains(part)
+                        || (part instanceof Subquery subquery
+                                && subquery.relation().columns().stream().anyMatch(estimates::contains)));
+    }
+
+    /** Inputs come before subqueries, which may use their columns. */
+    private void read(Relation operator) {
+        operator.inputs().forEach(this::read);
+        Relation _ = Trees.mapSubqueries(operator, subquery -> {
+            read(subquery);
+            return subquery;
+        });
+        switch (operator) {
+            case Project project -> derive(project.bindings());
+            case Unnest unnest -> derive(unnest.arrays());
+            case Aggregation groups -> {
+                derive(groups.keys());
+                fold(groups.aggregates(), groups);
+            }
+            case Windowing windowing -> fold(windowing.windows(), windowing);
+            case SetOperation _, Recursion _ -> {
+                for (int i = 0; i < operator.columns().size(); i++) {
+                    int position = i;
+                    if (operator.inputs().stream()
+                            .anyMatch(input -> isEstimate(input.columns().get(position)))) {
+                        estimates.add(operator.columns().get(i));
+                    }
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private void derive(List<Binding> bindings) {
+        bindings.stream()
+                .filter(binding -> isEstimate(binding.value()))
+                .forEach(binding -> estimates.add(binding.variable()));
+    }
+
+    private void fold(List<Binding> bindings, Relation operator) {
+        if (!Trees.scans(operator).isEmpty()) {
+            estimates.addAll(Binding.variables(bindings));
+        }
+    }
+}
