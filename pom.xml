@@ -18,10 +18,10 @@
     <module>replication</module>
     <module>client</module>
     <module>engine</module>
+    <module>sql</module>
     <module>tablet</module>
     <module>sample</module>
     <module>control</module>
-    <module>sql</module>
     <module>gateway</module>
     <module>node</module>
     <module>workload</module>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-engine</artifactId>
+      <artifactId>minitable-sql</artifactId>
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>

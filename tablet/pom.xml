@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-engine</artifactId>
+      <artifactId>minitable-sql</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

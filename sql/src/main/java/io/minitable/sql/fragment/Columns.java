@@ -1,0 +1,49 @@
+package io.minitable.sql.fragment;
+
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+
+/**
+ * The variables of a fragment. They are numbered by what they stand for, so the same expression in two queries is an
+ * equal {@code Scalar}, and can be the key of a cache.
+ */
+public final class Columns {
+    private static final int FIRST_HIDDEN = 100_000;
+    private static final int FIRST_ADDED = 200_000;
+    private static final int FIRST_RESULT = 300_000;
+
+    /** The commit timestamp of the row's version. */
+    public static final Variable COMMIT_TIMESTAMP = of(FIRST_HIDDEN, SqlType.BIGINT);
+
+    /** The hash of the row's key, which only shards have. It is used only as {@code HASH & constant}. */
+    public static final Variable HASH = of(FIRST_HIDDEN + 1, SqlType.BIGINT);
+
+    private Columns() {}
+
+    /** The table's column at a position of its schema, which is the variable's id. */
+    public static Variable stored(int position, SqlType type) {
+        return of(position, type);
+    }
+
+    public static boolean isStored(Variable variable) {
+        return variable.id() < FIRST_HIDDEN;
+    }
+
+    /** A column that a {@link Step} adds. They are counted through all the steps, from 0. */
+    public static Variable added(int index, SqlType type) {
+        return of(FIRST_ADDED + index, type);
+    }
+
+    /** A column of the result: the outputs, and then the aggregates. */
+    public static Variable result(int position, SqlType type) {
+        return of(FIRST_RESULT + position, type);
+    }
+
+    public static int resultPosition(Variable result) {
+        return result.id() - FIRST_RESULT;
+    }
+
+    static Variable of(int id, SqlType type) {
+        return new Variable(id, "c", type);
+    }
+}

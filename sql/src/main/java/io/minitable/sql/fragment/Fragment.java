@@ -1,0 +1,45 @@
+package io.minitable.sql.fragment;
+
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partial query over one table. Its parts apply in the order of the components.
+ *
+ * <p>Its expressions are made of {@link Columns variables}, constants, calls and casts, and of nothing else. Projections
+ * are written out where they are used, and constant expressions are folded, unless they fail.
+ *
+ * @param filter conditions on the table's columns, all of which must be true
+ * @param outputs the columns to list, or the keys of the groups
+ * @param aggregated whether the outputs are keys. With no keys there is exactly one group, even of no rows
+ * @param having conditions on the {@link #results}, all of which must be true
+ */
+public record Fragment(
+        List<Scalar> filter,
+        List<Step> steps,
+        List<Scalar> outputs,
+        boolean aggregated,
+        List<PartialAggregate> aggregates,
+        List<Scalar> having,
+        @Nullable Top top) {
+
+    /**
+     * Keeps the first rows or groups, with any choice among equal ones. They may be sent in any order.
+     *
+     * @param partition the results within whose equal values the rows are counted; empty to count them all together
+     * @param order of results, each a plain variable; empty if any rows will do
+     */
+    public record Top(List<Variable> partition, List<SortKey> order, long count) {}
+
+    /** The columns of the result: the outputs, and then the aggregates. */
+    public List<Variable> results() {
+        List<Variable> results = new ArrayList<>();
+        outputs.forEach(output -> results.add(Columns.result(results.size(), output.type())));
+        aggregates.forEach(aggregate -> results.add(Columns.result(results.size(), aggregate.type())));
+        return results;
+    }
+}

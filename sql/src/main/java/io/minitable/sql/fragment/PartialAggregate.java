@@ -1,0 +1,43 @@
+package io.minitable.sql.fragment;
+
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An aggregate of some of a group's rows, which can be merged with that of the others. It leaves out the rows where an
+ * argument is NULL or the filter is not true. Without rows, a count is 0 and everything else is NULL.
+ */
+public record PartialAggregate(
+        Function function, List<Scalar> arguments, @Nullable Scalar filter) {
+    public enum Function {
+        /** Of no argument or one. */
+        COUNT,
+        /** Exact for integers and fixed numerics, in up to 38 digits. Floats are added as doubles. */
+        SUM,
+        /** Of any ordered type, booleans included. */
+        MIN,
+        MAX,
+        /** Of two doubles, which are the same for a variance: the sum of (x - mean of x) * (y - mean of y). */
+        CO_MOMENT,
+        /** How often each value of an integer or a double occurs, as {@link ValueCounts} encodes it. */
+        VALUE_COUNTS
+    }
+
+    public SqlType type() {
+        return switch (function) {
+            case COUNT -> SqlType.BIGINT;
+            case SUM -> {
+                SqlType values = arguments.getFirst().type();
+                yield values.isInteger() || values.isFixedNumeric()
+                        ? SqlType.numeric(SqlType.MAX_DIGITS, values.scale())
+                        : SqlType.DOUBLE;
+            }
+            case MIN, MAX -> arguments.getFirst().type();
+            case CO_MOMENT -> SqlType.DOUBLE;
+            case VALUE_COUNTS -> SqlType.of(PgType.BYTEA);
+        };
+    }
+}
