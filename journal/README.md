@@ -55,6 +55,7 @@ specification that it was built to. None of them is in this repository.
 - [What runs on a shard, and what on the gateway](query-splitting.md)
 - [Intervals that hold on skewed data](intervals.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
+- [No statement stops a server](no-statement-stops-a-server.md)
 
 **Running it**
 
