@@ -1,7 +1,7 @@
 # No statement stops a server
 
 Four ordinary statements each ended servers or deleted replicas. Every figure here was taken on a shared 32-core machine at
-a load average of 30 to 70, in one run unless more are shown. Large ratios hold; small ones do not.
+a load average of 20 to 70, in one run unless more are shown. Large ratios hold; small ones do not.
 
 ## An error's text deleted a shard
 
@@ -76,7 +76,8 @@ each. "Before" is the first release, so "after" also has the other changes since
 | gateway: a window over 49 rows | 8.78 (14), 10.9 (21) | 10.1 (17), 10 (18) |
 | gateway: a window over 200,000 rows | 299 (592), 367 (890) | 294 (692), 357 (732) |
 
-Large scans pay in CPU, since each cell is encoded and decoded once more. Batches are row by row; columns would be the next
+The first query is half a second slower. The rest is within this machine's noise, though the grouped scan took 20 to 45% more
+CPU in both pairs: each cell is encoded and decoded once more. Batches are row by row; columns would be the next
 step. A gateway's round trip is small beside DuckDB's planning, and the query that took one to 2.7 GB is now refused, so
 gateways use the worker too. Their heap had two more holes: 5,000 rows read ahead and 1,000 computed ahead, of any size.
 
