@@ -1,0 +1,98 @@
+package io.minitable.sample.block;
+
+import static io.minitable.sample.block.ColumnLayout.INT;
+import static io.minitable.sample.block.ColumnLayout.LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** IEEE 754 numbers of 4 or 8 bytes. A NULL row holds 0. */
+public final class FloatColumn implements BlockColumn {
+    private final ColumnLayout layout;
+    private final MemorySegment values;
+    private final int width;
+
+    FloatColumn(ColumnLayout layout) {
+        this.layout = layout;
+        this.values = layout.values();
+        this.width = layout.width();
+    }
+
+    /** A column of the first {@code rowCount} numbers, except at the rows in the bitmap {@code nulls}. */
+    public static FloatColumn of(
+            double[] numbers, long @Nullable [] nulls, int rowCount, int width, SegmentAllocator memory) {
+        return new FloatColumn(ColumnLayout.of(encode(numbers, nulls, rowCount, width), memory));
+    }
+
+    static byte[] encode(double[] numbers, long @Nullable [] nulls, int rowCount, int width) {
+        double min = Double.NaN;
+        double max = Double.NEGATIVE_INFINITY;
+        for (int row = 0; row < rowCount; row++) {
+            if (!ColumnLayout.isNull(nulls, row)) {
+                min = Double.compare(numbers[row], min) < 0 ? numbers[row] : min;
+                max = Math.max(max, numbers[row]);
+            }
+        }
+        ByteBuffer out = ColumnLayout.begin(
+                rowCount, nulls, width, Double.doubleToLongBits(min), Double.doubleToLongBits(max), rowCount * width);
+        for (int row = 0; row < rowCount; row++) {
+            double number = ColumnLayout.isNull(nulls, row) ? 0 : numbers[row];
+            if (width == Float.BYTES) {
+                out.putFloat((float) number);
+            } else {
+                out.putDouble(number);
+            }
+        }
+        return ColumnLayout.arrayOf(out);
+    }
+
+    /** 4 for a {@code real}, and 8 for a {@code double precision}. */
+    public int width() {
+        return width;
+    }
+
+    /** The stored values, with no padding after the last. */
+    public MemorySegment values() {
+        return values;
+    }
+
+    /** The least value by {@link Double#compare}, where NaN is greatest. It is NaN if every row is NULL. */
+    public double min() {
+        return Double.longBitsToDouble(layout.min());
+    }
+
+    /** The greatest value in that order, so NaN if any is. It is minus infinity if every row is NULL. */
+    public double max() {
+        return Double.longBitsToDouble(layout.max());
+    }
+
+    public double get(int row) {
+        return width == Float.BYTES
+                ? Float.intBitsToFloat(values.getAtIndex(INT, row))
+                : Double.longBitsToDouble(values.getAtIndex(LONG, row));
+    }
+
+    /** Puts the numbers of {@code count} rows at the start of {@code out}. */
+    public void read(int from, int count, double[] out) {
+        for (int i = 0; i < count; i++) {
+            out[i] = get(from + i);
+        }
+    }
+
+    @Override
+    public int rowCount() {
+        return layout.rowCount();
+    }
+
+    @Override
+    public Nulls nulls() {
+        return layout.nulls();
+    }
+
+    @Override
+    public long sizeBytes() {
+        return layout.sizeBytes();
+    }
+}

@@ -1,0 +1,144 @@
+package io.minitable.sample.block;
+
+import static io.minitable.sample.block.ColumnLayout.CHAR;
+import static io.minitable.sample.block.ColumnLayout.INT;
+import static io.minitable.sample.block.ColumnLayout.LONG;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Whole numbers, each {@link #base} plus an unsigned value of {@link #width} bytes. A NULL row holds {@link #min}. */
+public final class IntegerColumn implements BlockColumn {
+    private final ColumnLayout layout;
+    private final MemorySegment values;
+    private final int width;
+    private final long base;
+
+    IntegerColumn(ColumnLayout layout) {
+        this.layout = layout;
+        this.values = layout.values();
+        this.width = layout.width();
+        this.base = width == Long.BYTES ? 0 : layout.min();
+    }
+
+    /** A column of the first {@code rowCount} numbers, except at the rows in the bitmap {@code nulls}. */
+    public static IntegerColumn of(long[] numbers, long @Nullable [] nulls, int rowCount, SegmentAllocator memory) {
+        return new IntegerColumn(ColumnLayout.of(encode(numbers, nulls, rowCount), memory));
+    }
+
+    static byte[] encode(long[] numbers, long @Nullable [] nulls, int rowCount) {
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int row = 0; row < rowCount; row++) {
+            if (!ColumnLayout.isNull(nulls, row)) {
+                min = Math.min(min, numbers[row]);
+                max = Math.max(max, numbers[row]);
+            }
+        }
+        if (min > max) {
+            min = 0;
+            max = 0;
+        }
+        int width = widthOf(max - min);
+        ByteBuffer out = ColumnLayout.begin(rowCount, nulls, width, min, max, rowCount * width);
+        for (int row = 0; width > 0 && row < rowCount; row++) {
+            long number = ColumnLayout.isNull(nulls, row) ? min : numbers[row];
+            switch (width) {
+                case 1 -> out.put((byte) (number - min));
+                case 2 -> out.putChar((char) (number - min));
+                case 4 -> out.putInt((int) (number - min));
+                default -> out.putLong(number);
+            }
+        }
+        return ColumnLayout.arrayOf(out);
+    }
+
+    private static int widthOf(long unsignedSpan) {
+        return switch (Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(unsignedSpan), Byte.SIZE)) {
+            case 0 -> 0;
+            case 1 -> 1;
+            case 2 -> 2;
+            case 3, 4 -> 4;
+            default -> 8;
+        };
+    }
+
+    /** 0, 1, 2, 4 or 8. */
+    public int width() {
+        return width;
+    }
+
+    /** The least value, or 0 at a width of 8, where the stored values are the signed numbers themselves. */
+    public long base() {
+        return base;
+    }
+
+    /** The stored values, with no padding after the last. */
+    public MemorySegment values() {
+        return values;
+    }
+
+    /** The least value that is not NULL, visible or not; 0 if there is none. */
+    public long min() {
+        return layout.min();
+    }
+
+    /** The greatest value that is not NULL, visible or not; 0 if there is none. */
+    public long max() {
+        return layout.max();
+    }
+
+    public long get(int row) {
+        return base
+                + switch (width) {
+                    case 0 -> 0;
+                    case 1 -> Byte.toUnsignedLong(values.get(JAVA_BYTE, row));
+                    case 2 -> values.getAtIndex(CHAR, row);
+                    case 4 -> Integer.toUnsignedLong(values.getAtIndex(INT, row));
+                    default -> values.getAtIndex(LONG, row);
+                };
+    }
+
+    /** Puts the numbers of {@code count} rows at the start of {@code out}. */
+    public void read(int from, int count, long[] out) {
+        MemorySegment stored = values.asSlice((long) from * width, (long) count * width);
+        switch (width) {
+            case 0 -> Arrays.fill(out, 0, count, base);
+            case 1 -> {
+                for (int i = 0; i < count; i++) {
+                    out[i] = base + Byte.toUnsignedLong(stored.get(JAVA_BYTE, i));
+                }
+            }
+            case 2 -> {
+                for (int i = 0; i < count; i++) {
+                    out[i] = base + stored.getAtIndex(CHAR, i);
+                }
+            }
+            case 4 -> {
+                for (int i = 0; i < count; i++) {
+                    out[i] = base + Integer.toUnsignedLong(stored.getAtIndex(INT, i));
+                }
+            }
+            default -> MemorySegment.copy(stored, LONG, 0, out, 0, count);
+        }
+    }
+
+    @Override
+    public int rowCount() {
+        return layout.rowCount();
+    }
+
+    @Override
+    public Nulls nulls() {
+        return layout.nulls();
+    }
+
+    @Override
+    public long sizeBytes() {
+        return layout.sizeBytes();
+    }
+}
