@@ -73,3 +73,8 @@ one report had been passed over while the table was unknown. The leader now asks
 | Three replicas paused | refused; 2,500 of 2,500 rows read afterwards |
 | Forced empty | the gateway that knew the tablet writes |
 | Controllers from an old copy | no foreign row or value |
+| Two controllers are paused, the third is forced, and they return | the old pair's leader exited; a table made meanwhile stayed readable |
+
+Old controllers under nodes that kept running showed one more fault. The nodes had followed a later epoch of the clock, and
+ignored the restored one, so the sample was still stale after 25 s. With the leader moving past a node's epoch, it was fresh
+after 0.2 s.
