@@ -54,6 +54,8 @@ specification that it was built to. None of them is in this repository.
 - [Exact SQL and import: right, or refused](right-or-refused.md)
 - [What runs on a shard, and what on the gateway](query-splitting.md)
 - [Intervals that hold on skewed data](intervals.md)
+- [Outliers that no sample has](source-tails.md)
+- [Bounds of ratios and other expressions](expression-bounds.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
 - [No statement stops a server](no-statement-stops-a-server.md)
 

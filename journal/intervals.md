@@ -171,6 +171,7 @@ misses, sums of "1 in 500" went from 79â€“80% to 98%, and of Pareto 1.1 from 87â
 
 Leaving a side open whenever the largest sample is small was not done. No size is safe, since rarer and larger outliers always
 exist, and it would open every clean column. Surveying the source would tie a sample's answer to the tablets, at no watermark.
+That price was paid later, and ended these misses: see [source-tails.md](source-tails.md).
 
 ## Distinct counts
 

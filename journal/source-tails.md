@@ -1,0 +1,97 @@
+# Outliers that no sample has
+
+## The problem
+
+A sample that lacks a column's outliers looks exactly like a sample of a clean column. The [survey](intervals.md) of the largest
+sample moved that limit, and left two kinds of false interval. A sum on the largest sample itself held as little as 5% of the
+time ("1 row in 5,000 is 2,000 times larger"). And a group with five times its share of the outliers held 80%. The test excused
+27 such cells. On a real cluster it was worse than the docs said: groups that owned the outliers held 36–58%, while their clean
+neighbours were 5 to 70 times as wide as the normal interval.
+
+## What the tablets should keep
+
+Only the last of these was built. The others were ruled out by arithmetic on the cases above.
+
+| summary | why not |
+| --- | --- |
+| the maximum | It holds, but says nothing of frequency or place. One giant widens every group. |
+| an exact histogram | It cures sums of the whole table. It cannot say which group has the outliers, and cannot forget a deleted value without the row's old version, which an upsert does not read. |
+| that, and a survey of each group on the largest sample | It adds nothing when the query is on the largest sample. At 40 billion rows the survey's cap of 2 million rows makes it smaller than the query's own sample. |
+| that, and a multiple of each group's share | Five times the share would hold "1 in 500 is 100 times larger" at about 1.8 times the normal width. No multiple serves "1 in 5,000 is 2,000 times larger": the clean and the crowded group have the same evidence. |
+| the largest rows | They can be filtered and grouped, but hide a second kind of outlier behind a numerous first. |
+| **a priority sample of rows, by the square of the value** | |
+
+A row is kept if `|x| / √u` is above a threshold, with `u` from the key's hash. That has four properties that the design rests on:
+
+- The largest rows are kept for certain and the rest with a known chance, so any filter or group of them is unbiased.
+- Whether a row is kept depends on that row alone. An update or a delete is a removal by key and perhaps an insert, with no old version.
+- Samples of key ranges merge by being put together and thinned.
+- With one `u` for all columns, a row's chance to be in any of several tails is its highest. That covers `price * quantity`.
+
+The gateway runs those rows through a copy of the query's own `FROM`, `WHERE` and `GROUP BY`, and joins the result to the sample's
+groups. A condition that they cannot evaluate is dropped, which can only add outliers. What a group is allowed is capped at five
+times its largest, in sampled rows, since a sample rarely lacks five expected values.
+
+## Where it lives
+
+Nothing is stored. A stored summary needs a new format, a migration, a rule for splits and a place in snapshots, and old data
+would still need a scan. So a leader scans when first asked, and again after a split or a move. Scanning again and again,
+with no following of writes, was the simplest: but at 67 million rows a server it is a minute of reading for each round, and is
+blind to an outlier written since. The loop queues each entry's changes, only for tables whose bounds were asked for, and a worker
+applies them.
+
+I first planned to push summaries to the controllers. A thousand servers' rows would then pass through the loop that raises
+watermarks, whether or not anyone wanted bounds. Gateways pull from the servers instead, with a version, and share each round.
+With 20,000 tablets some range is always between leaders, so a gateway pieces the key space together from its newest replies.
+
+The price is that a tail is at no watermark. Keeping replaced rows for two minutes would cover `read_at`, but under heavy churn the
+dead rows would raise the threshold for the live ones. It was not built.
+
+## What each change gained
+
+By `IntervalCoverageTest`, 844 cells:
+
+| change | effect |
+| --- | --- |
+| each group's own excess, as a third account of its reach | No cell of a sum or an average under 93%. The worst went from 5% to over 95%. |
+| no share of values that the tail would have shown in the group | It came with the first, and is what narrows clean groups: 20 and 70 times the normal width to 1.0 on a cluster. |
+| the tail's threshold as a limit on the guessed unseen value | A placeholder price went from 4.2 times the normal width to under 2. Fewer open sides with many rows: `sum(paid)` 10% to 1%. |
+| a tenth less of that guess for averages | With the last, chi-squared at 100 rows went from 2.1 times to under 2. |
+
+The last two came after the seven new distributions had been seen once, so those are held out for coverage and not for width. The
+columns of the cluster run below were written afterwards, and changed nothing.
+
+What went wrong on the way:
+
+- An average missed when the known excess was most of it. The excess is exact, but it is divided by a row count that is not. The
+  share had never needed that term, since it grows with the sampled count.
+- The tail found values just beyond a column's clear end, the ceiling was lost, and two humps were open 45% of the time instead of
+  41%. A crowd that only spills into the next bin is still an end.
+- Using the threshold as a limit everywhere closed nearly all open sides, one at 132 times the normal width. That is true and
+  useless. It now closes a side only if the limit is below the values' total.
+- The finite population factor had shrunk the excess too, which is wrong at large rates: the excess is not sampled.
+- Dropping long cells to save room would have lost exactly the outliers of `sum(bytes) WHERE body LIKE …`. A row now says which
+  cells it lacks, and conditions on those columns are not applied.
+
+## On a cluster
+
+Three million rows in 500 groups were loaded by the first release, which answered first, and then opened by this code. The only
+sample is 5%. The rows below are at that rate, with 300 sampled rows a group; `docs/accuracy.md` has all rates.
+
+| | before | after |
+| --- | --- | --- |
+| 1 in 600 is 300 times larger, in a fifth of the groups: those hold | 36% | 100% |
+| 1 in 3,000 is 20,000 times larger, likewise | 52% | 99% |
+| the other groups' width, for the sum and the average | 19.8×, 70.3× | 1.0×, 1.0× |
+| rare chargebacks in all groups | 91.6% | 97.8% |
+| ms for two bounds of 7 groups: the first query, and repeated | 383, 137 | 3,182, 172 |
+| the same query with no bounds, repeated | 27 | 37 |
+
+The times are single runs at a load average of 40, and the last row shows their noise. The first query pays for the scan. The CPU
+of following writes was not measured.
+
+## What is left
+
+A group can still miss if its outliers are too many for the tail to hold, too few in it for the tail to draw one, and far above
+its share. That takes more than about 4,000 outliers and groups of under a thousandth of them. A hidden kind of outlier, as in
+`length(body)`, opens the side. A sample whose rows are drawn by size would cure both, and narrow the estimate too.
