@@ -40,7 +40,8 @@ public final class DurableFiles {
         sync(path.toRealPath().resolveSibling("."));
     }
 
-    private static void sync(Path path) throws IOException {
+    /** Makes the content of a file, or the names in a folder, survive a loss of power. */
+    public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

@@ -105,6 +105,12 @@ public final class KeyRangeMap<V> {
         return new ArrayList<>(partsByStart.values());
     }
 
+    public KeyRangeMap<V> copy() {
+        KeyRangeMap<V> copy = new KeyRangeMap<>();
+        copy.partsByStart.putAll(partsByStart);
+        return copy;
+    }
+
     public int size() {
         return partsByStart.size();
     }

@@ -9,20 +9,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a batch, row after row. A cell is a byte that says whether it has a value, then the value. */
-final class RowBatchWriter {
+public final class RowBatchWriter {
     private final List<String> types;
     private final CellType[] cells;
     private final ByteString.Output bytes = ByteString.newOutput();
     private final CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     private int rowCount;
 
-    RowBatchWriter(List<String> types) {
+    public RowBatchWriter(List<String> types) {
         this.types = types;
         this.cells = CellType.of(types);
     }
 
     /** Adds a raw value. Text may also be given as its UTF-8 bytes. */
-    void add(int column, @Nullable Object raw) {
+    public void add(int column, @Nullable Object raw) {
         try {
             out.writeBoolNoTag(raw != null);
             if (raw instanceof byte[] plain) {
@@ -30,6 +30,29 @@ final class RowBatchWriter {
             } else if (raw != null) {
                 cells[column].encode(out, raw);
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        endCell(column);
+    }
+
+    /** Adds an integer of any size, a date as days or a time as microseconds. */
+    public void addLong(int column, long number) {
+        try {
+            out.writeBoolNoTag(true);
+            out.writeSInt64NoTag(number);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        endCell(column);
+    }
+
+    /** Adds a blob, or a text as its UTF-8 bytes. */
+    public void addBytes(int column, byte[] source, int offset, int length) {
+        try {
+            out.writeBoolNoTag(true);
+            out.writeUInt32NoTag(length);
+            out.writeRawBytes(source, offset, length);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -66,11 +89,11 @@ final class RowBatchWriter {
         }
     }
 
-    int sizeBytes() {
+    public int sizeBytes() {
         return out.getTotalBytesWritten();
     }
 
-    RowBatch finish() {
+    public RowBatch finish() {
         try {
             out.flush();
         } catch (IOException e) {

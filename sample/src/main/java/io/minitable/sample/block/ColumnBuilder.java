@@ -53,7 +53,7 @@ sealed interface ColumnBuilder {
 
         @Override
         public void copy(BlockColumn source, int[] from, int[] to) {
-            IntegerColumn column = (IntegerColumn) source;
+            IntegerColumn column = source instanceof CodedColumn coded ? coded.codes() : (IntegerColumn) source;
             Nulls absent = column.nulls();
             for (int i = 0; i < from.length; i++) {
                 if (!absent.get(from[i])) {

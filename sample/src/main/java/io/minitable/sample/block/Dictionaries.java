@@ -101,8 +101,8 @@ public final class Dictionaries {
     }
 
     public synchronized boolean isCurrent(int number) {
-        Use use = use(number);
-        return use.equals(currentByColumn.get(use.columnId));
+        Use use = byNumber.get(number);
+        return use != null && use.equals(currentByColumn.get(use.columnId));
     }
 
     /** The dictionary for a new block's column, which is retained for it; or null if the column should be plain. */
@@ -141,6 +141,11 @@ public final class Dictionaries {
         block.dictionaryNumbers().forEach(number -> use(number).blocks++);
     }
 
+    /** Frees the restored dictionaries that no block has retained. */
+    public synchronized void freeUnused() {
+        List.copyOf(byNumber.values()).forEach(this::freeIfUnused);
+    }
+
     /** Call this once for each block that was made or retained, when nothing reads it any more. */
     public synchronized void release(Block block) {
         for (int number : block.dictionaryNumbers()) {
@@ -148,6 +153,12 @@ public final class Dictionaries {
             use.blocks--;
             freeIfUnused(use);
         }
+    }
+
+    /** Retires them all, so that none outlives the blocks. */
+    public synchronized void retireAll() {
+        currentByColumn.clear();
+        freeUnused();
     }
 
     private void freeIfUnused(Use use) {

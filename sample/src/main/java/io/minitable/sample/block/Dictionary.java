@@ -29,6 +29,7 @@ public final class Dictionary {
     private volatile MemorySegment bytes;
     private volatile int size;
     private volatile int usedBytes;
+    private volatile boolean freed;
 
     /** Open addressing. A slot has a code plus one, or 0, and at most half are taken. */
     private MemorySegment slots;
@@ -191,8 +192,14 @@ public final class Dictionary {
         }
     }
 
+    /** Whether no block has it any more. If not, it may be read until the views that are open now are closed. */
+    public boolean isFreed() {
+        return freed;
+    }
+
     /** Gives its memory back. Call it once, when nothing will be added or newly read. */
     public synchronized void free() {
+        freed = true;
         memory.free(entries);
         memory.free(bytes);
         memory.free(slots);

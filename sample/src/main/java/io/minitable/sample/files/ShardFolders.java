@@ -1,11 +1,8 @@
 package io.minitable.sample.files;
 
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.minitable.core.DurableFiles;
 import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.engine.Folders;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.sample.replica.ShardFiles;
@@ -14,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -76,12 +72,7 @@ public final class ShardFolders implements ShardFiles {
             return Optional.empty();
         }
         try {
-            byte[] stored = Files.readAllBytes(file);
-            byte[] content = Arrays.copyOfRange(stored, Math.min(Integer.BYTES, stored.length), stored.length);
-            if (!Arrays.equals(stored, withChecksum(content))) {
-                throw SqlState.DATA_CORRUPTED.error(file + " fails its checksum");
-            }
-            return Optional.of(ByteString.copyFrom(content));
+            return Optional.of(ByteString.copyFrom(Checksummed.unwrap(Files.readAllBytes(file), file)));
         } catch (IOException e) {
             throw MinitableException.ofDisk("reading " + file, e);
         }
@@ -90,14 +81,10 @@ public final class ShardFolders implements ShardFiles {
     @Override
     public void saveHistory(long shardId, ByteString record) {
         try {
-            DurableFiles.replace(record(shardId), withChecksum(record.toByteArray()));
+            DurableFiles.replace(record(shardId), Checksummed.wrap(record.toByteArray()));
         } catch (IOException e) {
             throw MinitableException.ofDisk("writing " + record(shardId), e);
         }
-    }
-
-    private static byte[] withChecksum(byte[] content) {
-        return Bytes.concat(Hashing.crc32c().hashBytes(content).asBytes(), content);
     }
 
     @Override

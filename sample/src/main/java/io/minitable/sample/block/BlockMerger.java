@@ -1,0 +1,119 @@
+package io.minitable.sample.block;
+
+import io.minitable.core.Column;
+import io.minitable.core.Key;
+import io.minitable.core.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Copies rows of some blocks into new ones, in order of key and a column at a time. */
+public final class BlockMerger {
+    private final ShardColumns shard;
+    private final TableSchema schema;
+    private final List<Slice> sources;
+
+    /** The rows that one source gave to one new block. Both arrays rise. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Move(Block source, int[] from, int[] to) {}
+
+    private record Row(Key key, int source, int row, long weight) {}
+
+    private BlockMerger(ShardColumns shard, List<Slice> sources) {
+        this.shard = shard;
+        this.schema = shard.schema();
+        this.sources = sources;
+    }
+
+    /** Gives each new block, with where its rows came from. */
+    public static void merge(ShardColumns shard, List<Slice> sources, BiConsumer<BlockWriter, List<Move>> blocks) {
+        var merger = new BlockMerger(shard, sources);
+        List<Row> rows = merger.sortedRows();
+        int from = 0;
+        for (int to : BlockWriter.ends(rows.stream().mapToLong(Row::weight).toArray())) {
+            List<Move> moves = merger.moves(rows.subList(from, to));
+            blocks.accept(merger.block(rows.subList(from, to), moves), moves);
+            from = to;
+        }
+    }
+
+    private List<Row> sortedRows() {
+        List<Row> rows = new ArrayList<>();
+        for (int source = 0; source < sources.size(); source++) {
+            Block block = sources.get(source).block();
+            IntFunction<Key> keys = block.keys();
+            IntegerColumn weights = (IntegerColumn) block.column(Block.WEIGHT);
+            List<Column> added = schema.columns()
+                    .subList(block.storedColumns(), schema.columns().size());
+            int addedWeight = BlockWriter.overheadBytes(added) / BlockWriter.WEIGHT_BYTES;
+            for (int row : Bitmaps.rows(sources.get(source).rows())) {
+                rows.add(new Row(keys.apply(row), source, row, weights.get(row) + addedWeight));
+            }
+        }
+        rows.sort(Comparator.comparing(Row::key));
+        return rows;
+    }
+
+    private List<Move> moves(List<Row> rows) {
+        int[] counts = new int[sources.size()];
+        rows.forEach(row -> counts[row.source]++);
+        Move[] moves = new Move[counts.length];
+        Arrays.setAll(moves, i -> new Move(sources.get(i).block(), new int[counts[i]], new int[counts[i]]));
+        for (int to = rows.size() - 1; to >= 0; to--) {
+            Row row = rows.get(to);
+            int place = --counts[row.source];
+            moves[row.source].from[place] = row.row;
+            moves[row.source].to[place] = to;
+        }
+        return Arrays.stream(moves).filter(move -> move.from.length > 0).toList();
+    }
+
+    private BlockWriter block(List<Row> rows, List<Move> moves) {
+        int rowCount = rows.size();
+        var block = new BlockWriter(
+                shard,
+                schema,
+                rows.stream().map(Row::key).toList(),
+                integers(Block.HASH, moves, rowCount).numbers,
+                integers(Block.COMMIT_TIMESTAMP, moves, rowCount).numbers,
+                rows.stream().mapToLong(Row::weight).toArray());
+        for (int columnId = 0; columnId < schema.columns().size(); columnId++) {
+            Form form = Form.of(schema.columns().get(columnId).type());
+            if (form == Form.BYTES) {
+                addStrings(block, block.takeDictionary(), columnId, moves, rowCount);
+            } else {
+                block.add(copy(ColumnBuilder.of(form, rowCount), columnId, moves));
+            }
+        }
+        return block.finish();
+    }
+
+    private static void addStrings(
+            BlockWriter block, Dictionaries.@Nullable Entry coding, int columnId, List<Move> moves, int rowCount) {
+        if (coding != null && moves.stream().allMatch(move -> isCoded(move.source.column(columnId), coding))) {
+            block.addCodes(integers(columnId, moves, rowCount), coding);
+        } else {
+            block.addStrings(
+                    copy(new ColumnBuilder.Strings(new ByteValues(rowCount)), columnId, moves)
+                            .values(),
+                    coding);
+        }
+    }
+
+    private static boolean isCoded(BlockColumn column, Dictionaries.Entry coding) {
+        return column instanceof CodedColumn coded && coded.dictionary().equals(coding.dictionary());
+    }
+
+    private static ColumnBuilder.Integers integers(int columnId, List<Move> moves, int rowCount) {
+        return copy(new ColumnBuilder.Integers(new long[rowCount], Bitmaps.all(rowCount)), columnId, moves);
+    }
+
+    private static <B extends ColumnBuilder> B copy(B column, int columnId, List<Move> moves) {
+        moves.forEach(move -> column.copy(move.source.column(columnId), move.from, move.to));
+        return column;
+    }
+}

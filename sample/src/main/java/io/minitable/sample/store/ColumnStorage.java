@@ -1,0 +1,150 @@
+package io.minitable.sample.store;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.engine.Folders;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Worker;
+import io.minitable.sample.files.ShardFolders;
+import io.minitable.sample.replica.ShardStorage;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** A sample server's stores, with a folder for each, and the background work on them. */
+public final class ColumnStorage implements ShardStorage {
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final int THREADS = 2;
+
+    private final Environment environment;
+    private final ShardFolders folders;
+    private final Leases leases = new Leases();
+    private final NativeMemory memory;
+    private final Set<ColumnShard> open = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    /** It blocks. */
+    public ColumnStorage(Environment environment, Path folder) {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        this.environment = environment;
+        this.folders = new ShardFolders(folder);
+        this.memory =
+                new NativeMemory(leases, environment.settings().bytes("sample.dictionary_memory", machineBytes / 8));
+        Worker applier = environment.newWorker("sample-apply", THREADS);
+        Worker compactor = environment.newBackgroundWorker("sample-compact", THREADS);
+        repeat(() -> onEachShard(applier, ColumnShard::applySome));
+        repeat(() -> onEachShard(compactor, ColumnShard::compactSome));
+        repeat(() -> applier.run(leases::reclaim).thenApply(_ -> false));
+        registerGauges();
+    }
+
+    /** Runs a step again and again: at once if it gives true, and otherwise after a pause. */
+    private void repeat(Supplier<CompletableFuture<Boolean>> step) {
+        repeat(step, PAUSE);
+    }
+
+    private void repeat(Supplier<CompletableFuture<Boolean>> step, Duration delay) {
+        environment
+                .loop()
+                .schedule(
+                        delay,
+                        () -> step.get().whenComplete((more, failure) -> {
+                            if (closed) {
+                                return;
+                            }
+                            if (failure != null) {
+                                // Each shard keeps its own failures, so this one is of the process.
+                                throw environment.halt("the sample store's upkeep failed", failure);
+                            }
+                            repeat(step, more ? Duration.ZERO : PAUSE);
+                        }));
+    }
+
+    private CompletableFuture<Boolean> onEachShard(Worker worker, Predicate<ColumnShard> step) {
+        open.removeIf(ColumnShard::isClosed);
+        return Futures.all(open.stream()
+                        .map(shard -> worker.call(() -> step.test(shard)))
+                        .toList())
+                .thenApply(more -> more.contains(true));
+    }
+
+    private void registerGauges() {
+        gauge("queue.bytes", "Changes that wait to be put in blocks", () -> sum(ColumnShard::queuedBytes));
+        gauge("memory.bytes", "Dictionaries, and blocks that are not mapped files", memory::usedBytes);
+        gauge(
+                "blocks",
+                "Blocks in all stores",
+                () -> sum(shard -> shard.blocks().size()));
+        gauge(
+                "blocks.bytes",
+                "The size of those blocks",
+                () -> sum(shard -> shard.blocks().stream()
+                        .mapToLong(stored -> stored.block.bytes().byteSize())
+                        .sum()));
+    }
+
+    private void gauge(String name, String description, Supplier<Number> value) {
+        Gauge.builder("minitable.sample.store." + name, value)
+                .description(description)
+                .register(environment.meters());
+    }
+
+    private long sum(ToLongFunction<ColumnShard> measure) {
+        return open.stream().mapToLong(measure).sum();
+    }
+
+    @Override
+    public ShardFolders files() {
+        return folders;
+    }
+
+    @Override
+    public ColumnShard open(long shardId, TableSchema schema) {
+        var shard =
+                new ColumnShard(Folders.create(folders.store(shardId)), saved -> saved.orElse(schema), leases, memory);
+        try {
+            shard.deleteUnsavedFiles();
+            shard.setSchema(schema);
+        } catch (RuntimeException failure) {
+            shard.close();
+            throw failure;
+        }
+        open.add(shard);
+        return shard;
+    }
+
+    /** Whether the folder has a store that has made a checkpoint. */
+    public static boolean isStore(Path folder) {
+        return Checkpoints.manifestIn(folder).isPresent();
+    }
+
+    /** Opens a store that no server has open, such as one that was set aside. Reading it writes nothing. */
+    public static ColumnShard inspect(Path folder) {
+        var leases = new Leases();
+        return new ColumnShard(
+                folder,
+                saved -> saved.orElseThrow(
+                        () -> SqlState.INVALID_PARAMETER_VALUE.error(folder + " has no sample store")),
+                leases,
+                new NativeMemory(leases, Long.MAX_VALUE));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        open.forEach(ColumnShard::close);
+        leases.reclaim();
+        // Freeing a block may have retired a dictionary.
+        leases.reclaim();
+    }
+}

@@ -1,0 +1,74 @@
+package io.minitable.sample.store;
+
+import io.minitable.core.Key;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.RowChange;
+import io.minitable.sample.block.Block;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds the versions that changes replace. A change names one by its key and commit timestamp, and only the blocks whose
+ * bounds allow both are asked. A row with that hash and timestamp is the one, unless there are two: only then is a key read.
+ */
+final class Deaths {
+    private record Place(int part, int row) {}
+
+    private record Sought(Key key, long hash, RowChange change, List<Place> found) {}
+
+    private Deaths() {}
+
+    /** Gives the parts the deaths that the changes cause. It fails with XX001 unless each matches one living row. */
+    static void record(List<RowChange> changes, List<Part> parts) {
+        List<Sought> sought = new ArrayList<>();
+        for (RowChange change : changes) {
+            if (change.hasBefore()) {
+                Key key = Key.from(change.getKey());
+                sought.add(new Sought(key, key.hash(), change, new ArrayList<>(1)));
+            }
+        }
+        sought.sort(Comparator.comparing(Sought::key));
+        List<Key> keys = sought.stream().map(Sought::key).toList();
+        for (int index = 0; index < parts.size() && !keys.isEmpty(); index++) {
+            Block block = parts.get(index).block();
+            int from = keysBefore(keys, block.firstKey());
+            search(
+                    parts.get(index),
+                    index,
+                    sought.subList(from, keysBefore(keys, block.lastKey().successor())));
+        }
+        for (Sought each : sought) {
+            Place place = theOne(each, parts);
+            parts.set(place.part, parts.get(place.part).withDeath(place.row, each.change.getTimestamp()));
+        }
+    }
+
+    private static int keysBefore(List<Key> keys, Key bound) {
+        return -Collections.binarySearch(keys, bound, (key, end) -> key.compareTo(end) < 0 ? -1 : 1) - 1;
+    }
+
+    private static void search(Part part, int index, List<Sought> sought) {
+        for (Sought each : sought) {
+            part.block().findVersion(each.hash, each.change.getBeforeTimestamp(), row -> {
+                if (part.isAlive(row)) {
+                    each.found.add(new Place(index, row));
+                }
+            });
+        }
+    }
+
+    private static Place theOne(Sought sought, List<Part> parts) {
+        List<Place> found = sought.found;
+        if (found.size() > 1) {
+            found.removeIf(place ->
+                    !parts.get(place.part).block().keys().apply(place.row).equals(sought.key));
+        }
+        if (found.size() != 1 || !parts.get(found.getFirst().part).isAlive(found.getFirst().row)) {
+            throw SqlState.DATA_CORRUPTED.error("a change replaces the version at " + sought.change.getBeforeTimestamp()
+                    + " of the key " + sought.key + ", which the store does not have exactly once");
+        }
+        return found.getFirst();
+    }
+}

@@ -1,0 +1,77 @@
+package io.minitable.sample.store;
+
+import io.minitable.sample.block.Dictionaries;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a shard does in the background. Each of the two steps is run by one thread at a time, under a lease. */
+final class Upkeep {
+    private final Collection<ColumnBand> bands;
+    private final Dictionaries dictionaries;
+    private final DictionaryRenewal renewal;
+
+    /** The blocks that were on the disk at the start. Checking them finds damage before a query does. */
+    private final Queue<StoredBlock> unverified;
+
+    /** Only a fold makes rows dead for good, so only then is it worth looking for waste. */
+    private final AtomicBoolean mayHaveWaste = new AtomicBoolean();
+
+    Upkeep(Collection<ColumnBand> bands, Dictionaries dictionaries, List<StoredBlock> opened) {
+        this.bands = bands;
+        this.dictionaries = dictionaries;
+        this.renewal = new DictionaryRenewal(dictionaries);
+        this.unverified = new ArrayDeque<>(opened);
+    }
+
+    void folded() {
+        mayHaveWaste.set(true);
+    }
+
+    /** Gives whether a batch was not enough to empty the queues. */
+    boolean applySome() {
+        boolean more = false;
+        for (ColumnBand band : bands) {
+            more |= band.applySome();
+            Compaction.ofShortChanges(band.state()).ifPresent(band::rewrite);
+        }
+        return more;
+    }
+
+    /** Gives whether it did anything, and counts the rows that it has copied. */
+    boolean compactSome(AtomicLong copiedRows) {
+        boolean worked = verifyOne();
+        boolean seekWaste = mayHaveWaste.getAndSet(false);
+        if (seekWaste) {
+            renewal.review(bands.stream().map(ColumnBand::state).toList());
+        }
+        for (ColumnBand band : bands) {
+            BandState state = band.state();
+            Optional<Compaction> plan = Compaction.ofShortNeighbours(state, band.isFilling());
+            if (seekWaste) {
+                plan = plan.or(() -> Sweep.plan(state)).or(() -> Compaction.ofWasteful(state, dictionaries));
+            }
+            if (plan.isPresent()) {
+                copiedRows.addAndGet(band.rewrite(plan.get()));
+                mayHaveWaste.compareAndSet(false, seekWaste);
+                worked = true;
+            }
+        }
+        return worked;
+    }
+
+    private boolean verifyOne() {
+        StoredBlock next = unverified.poll();
+        if (next != null
+                && bands.stream()
+                        .flatMap(band -> band.state().parts().stream())
+                        .anyMatch(part -> part.stored.equals(next))) {
+            next.block.verify();
+        }
+        return next != null;
+    }
+}
