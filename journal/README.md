@@ -28,6 +28,8 @@ specification that it was built to. None of them is in this repository.
 - [One bad machine and the watermark](bad-machines.md)
 - [Going on after one lost disk, with no operator](one-lost-disk.md)
 - [Why a leader may count the word of a life that has ended](inherited-promises.md)
+- [One rule for rejoining: fences, tickets and arbiters](one-rule-for-rejoining.md)
+- [Damage is not absence, and neither is restored memory](damage-is-not-absence.md)
 
 **Writes and storage**
 

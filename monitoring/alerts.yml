@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: "{{ $value }} tablets have no leader."
           description: minitable.tablets says what each of them waits for.
+      - alert: MinitableLogDamaged
+        expr: minitable_replication_damaged_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has lost entries of its log, and no replica has given them back."
+          description: Start every node that has a replica. minitable.tablets says which are needed.
       - alert: MinitableControllersLeaderless
         expr: max(minitable_control_leader) < 1 or absent(minitable_control_leader)
         for: 30s

@@ -32,9 +32,15 @@ public interface ReplicationHost<R> {
 
     /**
      * Says that the group ids from this one on were given out after this process started. Their replicas cannot have
-     * voted in an earlier life, so they wait to hear from nobody, however they come to this node.
+     * voted in an earlier incarnation, so they wait to hear from nobody, however they come to this node.
      */
     void expectNewGroupsFrom(long groupId);
+
+    /**
+     * Names the nodes that may arbitrate for this one: hosts of another name, which so share no group with it. Without
+     * them a restarted replica waits for every member that has not been replaced.
+     */
+    void useArbiters(String hostName, Supplier<List<String>> addresses);
 
     /** The local replica of a group. It may have no state yet. */
     Optional<ReplicatedGroup<R>> group(long groupId);

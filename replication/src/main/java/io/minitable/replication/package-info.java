@@ -9,9 +9,9 @@
  * <ul>
  *   <li>A command is applied only after a majority of the voters has synced it.
  *   <li>The log is trimmed only up to what the store has flushed.
- *   <li>A replica that may have had an earlier life neither votes nor acknowledges until every
- *       other voter has reported, and it has their highest term and most complete log.
- *   <li>A group has at most three voters.
+ *   <li>A replica that has started neither votes nor acknowledges until it has everything that it ever promised.
+ *   <li>A log that is known to lack entries is never reported as all that its replica had.
+ *   <li>A group at rest has at most three voters, and a move passes through four.
  * </ul>
  */
 @NullMarked

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
@@ -133,6 +134,25 @@ class DamagedLogsTest {
         damage(first, 100);
 
         assertThatThrownBy(first::start).hasMessageContaining("fails its checksum");
+    }
+
+    /** Nobody is left to tell it that the group has ended, so it would wait for its old members for good. */
+    @Test
+    void noDamagedRecordBringsBackADissolvedGroup() {
+        groups.found(GROUP, 3);
+        groups.write(GROUP, 3);
+        groups.nodes.forEach(node -> node.host.dissolve(GROUP));
+        world.runFor(Duration.ofSeconds(1));
+        second.wipe();
+        third.wipe();
+        TestNode.Backup sound = first.backUp();
+        String name = first.disk.list().getFirst();
+        for (int offset = 0; offset < sound.disk().size(name); offset++) {
+            MemoryDisk damaged = sound.disk().copy();
+            damaged.corrupt(name, offset);
+            first.restore(new TestNode.Backup(sound.self(), damaged, sound.flushed()));
+            assertThat(first.host.groups()).as("after damage at " + offset).isEmpty();
+        }
     }
 
     private long writeAndSettle(int voters) {

@@ -38,7 +38,7 @@ final class RandomFaults {
     private boolean loading = true;
 
     RandomFaults(long seed) {
-        groups = new TestGroups(seed, 5);
+        groups = seed % 2 == 0 ? new TestGroups(seed, 5) : new TestGroups(seed, 5).withArbiters();
         world = groups.world;
         random = world.random();
     }
@@ -64,6 +64,34 @@ final class RandomFaults {
         nodes.get(2).wipe();
         nodes.getFirst().restore(backup);
         heal();
+        world.runFor(Duration.ofSeconds(5));
+    }
+
+    /**
+     * Afterwards bits flip in the logs of all nodes at once. If each entry keeps a good copy and every log's end is known,
+     * all groups go on. After flips at any place they may block, but not diverge.
+     */
+    void runAndDamageAllDisks() {
+        run();
+        for (boolean anywhere : List.of(false, true)) {
+            loading = true;
+            load();
+            world.runFor(Duration.ofMillis(random.nextInt(2000)));
+            loading = false;
+            world.runFor(Duration.ofMillis(anywhere ? random.nextInt(100) : 3000));
+            groups.nodes.forEach(this::endLife);
+            if (anywhere) {
+                groups.nodes.forEach(node -> Flips.anywhere(node.disk, random));
+            } else {
+                Flips.sparingOneCopy(groups.nodes, random);
+            }
+            heal();
+            if (!anywhere) {
+                settle();
+            }
+        }
+        loading = true;
+        load();
         world.runFor(Duration.ofSeconds(5));
     }
 

@@ -143,6 +143,19 @@ class ReplicatedGroupTest {
     }
 
     @Test
+    void aNodeThatWasRemovedHasAStatusWhileItIsAddedAgain() {
+        groups.found(GROUP, 3);
+        groups.move(GROUP, List.of(nodes.get(0), nodes.get(1), nodes.get(3)));
+        groups.awaitSettled(GROUP);
+        TestNode returning = nodes.get(2);
+        groups.await(
+                "its replica",
+                () -> !groups.steer(GROUP, TestGroups.refs(nodes.subList(0, 3)))
+                        && returning.host.group(GROUP).isPresent());
+        assertThat(returning.group(GROUP).status().hasState()).isFalse();
+    }
+
+    @Test
     void aDeadReplicaIsReplaced() {
         groups.found(GROUP, 3);
         groups.write(GROUP, 20);

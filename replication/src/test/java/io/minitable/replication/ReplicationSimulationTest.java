@@ -28,6 +28,12 @@ class ReplicationSimulationTest {
     }
 
     @Test
+    void noDamageToSeveralDisksLosesAWrite() {
+        assertThat(failures(seed -> new RandomFaults(seed).runAndDamageAllDisks()))
+                .isEmpty();
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         RandomFaults first = new RandomFaults(7);
         RandomFaults second = new RandomFaults(7);

@@ -29,6 +29,9 @@ final class TestGroups {
     final World world;
     final History history = new History();
     final List<TestNode> nodes = new ArrayList<>();
+    final List<TestNode> arbiters = new ArrayList<>();
+    private final List<String> arbiterAddresses = new ArrayList<>();
+    private final Settings settings;
     private int writes;
 
     TestGroups(long seed, int nodeCount) {
@@ -38,10 +41,19 @@ final class TestGroups {
     TestGroups(long seed, int nodeCount, Map<String, String> values) {
         world = new World(seed);
         world.network().observe(new KeptPromises(this)::observe);
-        Settings settings = new Settings(values);
+        settings = new Settings(values);
         for (int node = 0; node < nodeCount; node++) {
-            nodes.add(new TestNode(world, history, settings, "node" + node));
+            nodes.add(new TestNode(world, history, settings, arbiterAddresses, "node" + node));
         }
+    }
+
+    /** Adds three nodes that have no group, and arbitrate for the others. */
+    TestGroups withArbiters() {
+        for (int node = 0; node < 3; node++) {
+            arbiters.add(new TestNode(world, history, settings, List.of(), "arbiter" + node));
+            arbiterAddresses.add(arbiters.getLast().self.getAddress());
+        }
+        return this;
     }
 
     /** Founds a group on the first nodes, and waits for its leader. */

@@ -6,6 +6,7 @@ import io.minitable.replication.disk.Bookmark;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -14,6 +15,7 @@ final class TestNode {
     private final World world;
     private final History history;
     private final Settings settings;
+    private final List<String> arbiters;
     NodeRef self;
     MemoryDisk disk = new MemoryDisk();
     VirtualProcess process;
@@ -22,7 +24,8 @@ final class TestNode {
 
     record Backup(NodeRef self, MemoryDisk disk, Map<Long, LedgerStore.Stored> flushed) {}
 
-    TestNode(World world, History history, Settings settings, String name) {
+    TestNode(World world, History history, Settings settings, List<String> arbiters, String name) {
+        this.arbiters = arbiters;
         this.world = world;
         this.history = history;
         this.settings = settings;
@@ -114,5 +117,6 @@ final class TestNode {
         store = new LedgerStore(started, history, flushed);
         host = ReplicationHost.start(started, "test", disk, store);
         host.expectNewGroupsFrom(history.nextGroupId);
+        host.useArbiters("test", () -> arbiters);
     }
 }

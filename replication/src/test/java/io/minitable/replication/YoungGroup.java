@@ -23,7 +23,7 @@ final class YoungGroup {
     private final Map<TestNode, List<TestNode.Backup>> backups = new LinkedHashMap<>();
 
     YoungGroup(long seed) {
-        groups = new TestGroups(seed, 5);
+        groups = seed % 2 == 0 ? new TestGroups(seed, 5) : new TestGroups(seed, 5).withArbiters();
         world = groups.world;
         random = world.random();
         forgetful = groups.nodes.get(random.nextInt(3));

@@ -71,6 +71,7 @@ public final class TabletRole implements Role {
         host = ReplicationHost.start(environment, "tablet", log, replicas);
         abandonments = new Abandonments(environment, replicas, keeper, host, aside);
         abandonments.start(cluster);
+        host.useArbiters("control", cluster::controllerAddresses);
         warmUp = new WarmUp(environment.loop());
         bootId = environment.random().nextLong() | 1;
     }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.leader.Leader;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.ControlState;
+import io.minitable.control.state.NodeRegistry;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
@@ -62,6 +63,7 @@ public final class ControlGroup {
 
     private void begin() {
         probes.serve(this::hasHistory);
+        host.useArbiters("tablet", this::tabletServers);
         if (!hasHistory()) {
             new Founding(environment, probes, this::hasHistory, this::found).attempt();
         }
@@ -71,6 +73,13 @@ public final class ControlGroup {
 
     private Optional<ReplicatedGroup<ControlResult>> replica() {
         return host.group(GROUP_ID);
+    }
+
+    private List<String> tabletServers() {
+        return state.nodes().withRole(NodeRole.TABLET).stream()
+                .map(record -> NodeRegistry.refOf(record).getAddress())
+                .distinct()
+                .toList();
     }
 
     private boolean hasHistory() {

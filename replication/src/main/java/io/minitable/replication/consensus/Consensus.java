@@ -112,7 +112,7 @@ public final class Consensus {
         endLeadership();
     }
 
-    /** The present term of office, if this replica leads. */
+    /** The present term as the leader, if this replica leads. */
     public @Nullable Leadership leadership() {
         return leadership;
     }
@@ -267,7 +267,7 @@ public final class Consensus {
         return surroundings.outbox().find(nodeId);
     }
 
-    /** Tries again with a trial ballot. MicroRaft's candidates would raise their term each time, and almost in step. */
+    /** Tries again with a pre-vote. MicroRaft's candidates would raise their term each time, and almost in step. */
     private void scheduleElectionRetry() {
         long timer = ++electionTimers;
         surroundings

@@ -14,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term of office. MicroRaft decides when a follower is due an append; this makes it, at the end of the turn and from
+ * One term as the leader. MicroRaft decides when a follower is due an append; this makes it, at the end of the turn and from
  * the group's own log, which reaches much further back than MicroRaft's.
  */
 public final class Leadership {

@@ -87,7 +87,7 @@ final class Model {
                         .setFlowControlSequenceNumber(message.getAppendReply().getFlowSequence())
                         .build();
             case BALLOT ->
-                ballot.getTrial()
+                ballot.getPreVote()
                         ? FACTORY.createPreVoteRequestBuilder()
                                 .setGroupId(group)
                                 .setSender(sender)
@@ -104,7 +104,7 @@ final class Model {
                                 .setSticky(ballot.getSticky())
                                 .build();
             case BALLOT_REPLY ->
-                message.getBallotReply().getTrial()
+                message.getBallotReply().getPreVote()
                         ? FACTORY.createPreVoteResponseBuilder()
                                 .setGroupId(group)
                                 .setSender(sender)
@@ -152,7 +152,7 @@ final class Model {
                         .setAppliedIndex(appliedIndex));
             case PreVoteRequest ballot ->
                 out.setBallot(GroupMessage.Ballot.newBuilder()
-                        .setTrial(true)
+                        .setPreVote(true)
                         .setLastTerm(ballot.getLastLogTerm())
                         .setLastIndex(ballot.getLastLogIndex()));
             case VoteRequest ballot ->
@@ -162,7 +162,7 @@ final class Model {
                         .setLastIndex(ballot.getLastLogIndex()));
             case PreVoteResponse reply ->
                 out.setBallotReply(GroupMessage.BallotReply.newBuilder()
-                        .setTrial(true)
+                        .setPreVote(true)
                         .setGranted(reply.isGranted())
                         .setVoterTerm(log.term()));
             case VoteResponse reply ->

@@ -33,6 +33,11 @@ public final class Rounds {
         this.run = run;
     }
 
+    /** Tells this run of the process from all others. */
+    public long run() {
+        return run;
+    }
+
     void beginRun(long newRun) {
         run = newRun;
     }

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +42,7 @@ final class CatchUp<R> {
     private final GroupLog log;
     private final Surroundings surroundings;
     private final Ticker ticker;
-    private long nonce;
-    private Lives lives;
-    private Admission admission;
+
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
 
     private GroupMembers newestMembers = GroupMembers.getDefaultInstance();
@@ -69,22 +66,11 @@ final class CatchUp<R> {
         this.log = log;
         this.surroundings = host.surroundings;
         this.ticker = surroundings.ticker();
-        this.nonce = surroundings.environment().random().nextLong();
-        this.lives = new Lives(log, surroundings, nonce, replica.isFirstLife());
-        this.admission = new Admission(surroundings, log, lives, replica::isFirstLife);
+
         this.ledTick = ticker.now();
         this.signOfLifeTick = ledTick;
         // A blank replica is often a split's child that is about to be made here.
         this.nextInquiryTick = log.isBlank() ? ticker.now() + 2 : 0;
-    }
-
-    /** Begins a new life, which trusts no earlier report. */
-    void beginAgain() {
-        nonce = surroundings.environment().random().nextLong();
-        lives = new Lives(log, surroundings, nonce, false);
-        admission = new Admission(surroundings, log, lives, replica::isFirstLife);
-        peers.clear();
-        inquireSoon();
     }
 
     /**
@@ -98,7 +84,7 @@ final class CatchUp<R> {
             NodeRef asker,
             GroupMessage.Inquiry inquiry,
             GroupMessage.Report.Builder standing) {
-        Lives.witness(log, asker.getId(), inquiry);
+        KnownIncarnations.store(log, KnownIncarnations.of(asker.getId(), inquiry.getIncarnation(), inquiry.getNonce()));
         GroupMessage report = GroupMessage.newBuilder()
                 .setGroupId(log.groupId())
                 .setTerm(log.term())
@@ -108,26 +94,21 @@ final class CatchUp<R> {
                         .setCommitIndex(log.commitIndex())
                         .setDamaged(log.damage().exists())
                         .setMembers(log.committedMembers())
-                        .addAllLives(log.lives().getOthersList()))
+                        .setRun(surroundings.outbox().rounds().run())
+                        .addAllIncarnations(log.incarnations().getOthersList()))
                 .build();
         log.whenSynced(() -> surroundings.outbox().send(asker, report));
     }
 
     /** Answers an inquiry for this replica. */
-    void answer(NodeRef asker, GroupMessage.Inquiry inquiry, boolean leading) {
+    void answer(NodeRef asker, GroupMessage.Inquiry inquiry) {
         GroupMessage.Report.Builder standing = GroupMessage.Report.newBuilder()
                 .setSnapshotIndex(replica.snapshotIndex())
-                .setJoined(replica.hasJoined())
-                .setLeading(leading)
-                .addLives(lives.own());
+                .addIncarnations(replica.incarnation().asKnown());
         report(surroundings, log, asker, inquiry, standing);
         if (log.isBlank() && contact == null) {
             contact = asker;
         }
-    }
-
-    Lives lives() {
-        return lives;
     }
 
     long leaderCommitIndex() {
@@ -151,8 +132,8 @@ final class CatchUp<R> {
         return transfer;
     }
 
-    List<NodeRef> waitingFor() {
-        return admission.waitingFor();
+    private List<NodeRef> waitingFor() {
+        return replica.incarnation().waitingFor();
     }
 
     /** Takes note of an append or a ballot. */
@@ -213,7 +194,7 @@ final class CatchUp<R> {
         GroupMessage.Report report = message.getReport();
         // Committed members are a fact however old the report is.
         host.evict(log.groupId(), report.getMembers());
-        if (report.getNonce() != nonce || !replica.isOpen()) {
+        if (report.getNonce() != replica.incarnation().nonce() || !replica.isOpen()) {
             return;
         }
         if (report.getMembers().getIndex() > newestMembers.getIndex()) {
@@ -223,18 +204,23 @@ final class CatchUp<R> {
             signOfLifeTick = ticker.now();
         }
         LogEnd end = new LogEnd(report.getLastTerm(), report.getLastIndex());
-        peers.put(sender.getId(), new Peer(sender, end, report.getSnapshotIndex(), ticker.now()));
+        Peer peer = new Peer(sender, end, report.getSnapshotIndex(), ticker.now());
+        peers.put(sender.getId(), peer);
         if (!replica.hasJoined()) {
-            admission.hear(sender.getId(), message.getTerm(), report);
+
             log.raiseTerm(message.getTerm());
             if (log.matches(end.index(), end.term())) {
                 log.commit(report.getCommitIndex());
             }
-            if (lives.learn(report, sender.getId())) {
+            if (replica.incarnation().hear(sender.getId(), report)) {
                 inquireSoon();
             }
         }
         step();
+        // What this log has lost may lie only beyond a hole in the other's.
+        if (report.getDamaged() && log.damage().exists() && !log.isBlank() && !fetching && !isTransferring()) {
+            fetchEntries(peer, log.commitIndex());
+        }
     }
 
     private void inquire() {
@@ -243,13 +229,14 @@ final class CatchUp<R> {
         if (contact != null) {
             targets.put(contact.getId(), contact);
         }
-        // A blank replica cannot join yet, and its parent's split may still make this life the first.
-        boolean needsWitnesses = !replica.hasJoined() && !log.isBlank();
+        // A blank replica cannot join yet, and its parent's split may still make this incarnation the first.
+        boolean announces = !replica.hasJoined() && !log.isBlank();
         GroupMessage inquiry = GroupMessage.newBuilder()
                 .setGroupId(log.groupId())
                 .setInquiry(GroupMessage.Inquiry.newBuilder()
-                        .setNonce(nonce)
-                        .setLife(needsWitnesses ? lives.life() : 0)
+                        .setNonce(replica.incarnation().nonce())
+                        .setIncarnation(announces ? replica.incarnation().number() : 0)
+                        .setRun(surroundings.outbox().rounds().run())
                         .setAppliedIndex(replica.appliedIndex()))
                 .build();
         targets.values().forEach(target -> surroundings.outbox().send(target, inquiry));
@@ -270,11 +257,7 @@ final class CatchUp<R> {
             return;
         }
         if (!replica.hasJoined() && mayJoin()) {
-            Optional<Event> excuse = admission.excuse();
-            excuse.ifPresent(host::count);
-            if (excuse.equals(Optional.of(Event.JOINED_AS_NEW))) {
-                lives.becomeFirst();
-            }
+
             replica.rejoin();
         } else if (needsSnapshot()) {
             long neededIndex = Math.max(1, Math.max(missingIndex, log.baseIndex()));
@@ -326,6 +309,8 @@ final class CatchUp<R> {
                 .setSourceId(source.node().getId())
                 .setReaderId(surroundings.selfId())
                 .setAfterIndex(afterIndex)
+                .setAfterTerm(log.termAt(Math.max(afterIndex, log.baseIndex())))
+                .setReaderEnd(log.end().stored())
                 .build();
         host.haltOnFailure(
                 surroundings

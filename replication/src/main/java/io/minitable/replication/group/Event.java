@@ -6,10 +6,12 @@ enum Event {
     REJOINED,
     /** Joined without hearing from every member, since the group is younger than the process. */
     JOINED_AS_NEW,
-    /** Joined without one of three voters, since it is only a learner and has the leader's log. */
+    /** Joined without one of the voters, since it was made a learner after the process started. */
     JOINED_AS_LEARNER,
-    /** Joined without a member whose disk was emptied, since its own is shown to be no old copy. */
+    /** Joined without a member, since its own disk is shown to hold all that the two promised. */
     JOINED_AS_VOUCHED_FOR,
+    /** A silent peer was fenced. */
+    FENCED,
     /** The process learned that it was restored with its memory. */
     REWOUND,
     MEMBERS_CHANGED,

@@ -3,8 +3,6 @@ package io.minitable.replication.group;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.GroupMembers;
@@ -15,6 +13,8 @@ import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.replication.StateMachine;
 import io.minitable.replication.StateStore;
+import io.minitable.replication.arbiter.Arbiter;
+import io.minitable.replication.arbiter.Arbiters;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Outbox;
 import io.minitable.replication.consensus.Retention;
@@ -26,11 +26,9 @@ import io.minitable.replication.log.LogRecovery;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -55,6 +53,7 @@ public final class Host<R> implements ReplicationHost<R> {
     final StateStore<R> store;
     final Methods methods;
     final Flusher<R> flusher;
+    final Peers peers;
 
     private final NavigableMap<Long, GroupLog> logs;
     private final NavigableMap<Long, Replica<R>> replicas = new TreeMap<>();
@@ -64,16 +63,15 @@ public final class Host<R> implements ReplicationHost<R> {
     /** The groups that have a log here but no replica, oldest first: tombstones, and groups that others have asked about. */
     private final Set<Long> remnants = new LinkedHashSet<>();
 
-    private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
+    private final HostMeters meters;
     private final Sources sources;
-    private final Peers peers;
+
     private final Trimmer<R> trimmer;
     private final Restater restater = new Restater(replicas);
     private final Duration tickInterval;
     private long firstNewGroupId = Long.MAX_VALUE;
     private int incomingSnapshots;
 
-    private long damagedReplicas;
     private boolean closed;
 
     private Host(Environment environment, String name, LogRecovery recovery, StateStore<R> store) {
@@ -89,7 +87,12 @@ public final class Host<R> implements ReplicationHost<R> {
         this.store = store;
         this.logs = recovery.logs();
         this.flusher = new Flusher<>(environment, store, replicas.values());
-        this.peers = new Peers(surroundings, replicas.values(), this::rewind);
+        this.peers = new Peers(
+                surroundings,
+                new Arbiters(surroundings, logs.values(), this::rewind),
+                replicas.values(),
+                this::rewind,
+                () -> count(Event.FENCED));
         this.sources = new Sources(surroundings, replicas::get);
         this.trimmer = new Trimmer<>(
                 surroundings, flusher, logs.values(), replicas::get, () -> count(Event.ENTRIES_RELOCATED));
@@ -98,22 +101,7 @@ public final class Host<R> implements ReplicationHost<R> {
         environment
                 .loop()
                 .schedule(Duration.ofNanos(environment.random().nextLong(tickInterval.toNanos() + 1)), this::tick);
-        for (Event event : Event.values()) {
-            counters.put(
-                    event,
-                    Counter.builder("minitable.replication.events")
-                            .description("What has happened to the replicas on this node")
-                            .tags("host", name, "event", event.name().toLowerCase(Locale.ROOT))
-                            .register(environment.meters()));
-        }
-        Gauge.builder("minitable.replication.damaged.replicas", () -> damagedReplicas)
-                .description("Replicas whose log lacks entries that it had")
-                .tag("host", name)
-                .register(environment.meters());
-        Gauge.builder("minitable.replication.replicas", replicas::size)
-                .description("Replicas on this node")
-                .tag("host", name)
-                .register(environment.meters());
+        this.meters = new HostMeters(environment.meters(), name, replicas.values());
     }
 
     /** See {@link ReplicationHost#start}. */
@@ -121,6 +109,7 @@ public final class Host<R> implements ReplicationHost<R> {
         LogRecovery recovery = LogRecovery.run(environment, name, disk);
         Host<R> host = new Host<>(environment, name, recovery, store);
         host.restoreReplicas(name);
+        Arbiter.start(environment, name, disk);
         environment.rpc().receive(host.methods.batch(), host::receive);
         environment.rpc().serve(host.methods.fetchEntries(), host.sources::fetchEntries);
         environment.rpc().serve(host.methods.snapshot(), host.sources::snapshot);
@@ -174,6 +163,11 @@ public final class Host<R> implements ReplicationHost<R> {
     @Override
     public void expectNewGroupsFrom(long groupId) {
         firstNewGroupId = groupId;
+    }
+
+    @Override
+    public void useArbiters(String hostName, Supplier<List<String>> addresses) {
+        peers.arbiters().use(hostName, addresses);
     }
 
     @Override
@@ -281,7 +275,7 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     void count(Event event) {
-        requireNonNull(counters.get(event)).increment();
+        meters.count(event);
     }
 
     /** Makes a failure in work that nobody waits for stop the node. */
@@ -329,6 +323,8 @@ public final class Host<R> implements ReplicationHost<R> {
     private void bury(GroupLog log, GroupMembers members) {
         log.damage().clear();
         log.reset(GroupPosition.newBuilder().setMembers(members).build());
+        // With a second copy in a later write, no one damaged record can bring the replica back.
+        log.whenSynced(log::restate);
         keepRemnant(log);
     }
 
@@ -362,6 +358,9 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     private void rewind(String witness) {
+        if (closed) {
+            return;
+        }
         LOGGER.error(
                 "{} has seen this process at a later time, so it was restored with its memory. Its replicas rejoin",
                 witness);
@@ -416,8 +415,7 @@ public final class Host<R> implements ReplicationHost<R> {
             sources.closeIdle();
             surroundings.sharedLog().checkDisk();
             restater.restateSome();
-            damagedReplicas =
-                    logs.values().stream().filter(log -> log.damage().exists()).count();
+            meters.refresh();
         }
     }
 }

@@ -2,38 +2,98 @@ package io.minitable.replication.group;
 
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.GroupMessage;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.Ticket;
+import io.minitable.replication.arbiter.Arbiters;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Outbox;
 import io.minitable.replication.consensus.Rounds;
 import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.consensus.Ticker;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Keeps in touch with the nodes that share a group with this one, and decides which of their messages may be acted on. */
+/**
+ * Keeps in touch with the nodes that share a group with this one, and decides which of their messages may be acted on.
+ *
+ * <p>A peer that falls silent is <em>fenced</em>: the replicas store that, and nothing more is taken from it until the
+ * node has spent its ticket. So a disk whose ticket is unspent holds all that was promised with the peers that it fences,
+ * however old it is otherwise.
+ */
 final class Peers {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
     private static final int GREETING_TICKS = 5;
+    private static final int SUSPICION_TICKS = 14;
+    private static final int SILENCE_TICKS = 20;
+    private static final int SPENDING_TICKS = 100;
 
     private final Surroundings surroundings;
     private final Outbox outbox;
+    private final Ticker ticker;
+    private final Arbiters arbiters;
     private final Collection<? extends Replica<?>> replicas;
     private final Consumer<String> onRewound;
+    private final Runnable onFence;
+
+    /** When each peer was last heard from, or else first expected to be. */
+    private final Map<Long, Long> heardTicks = new HashMap<>();
+
+    private final Set<Long> fenced = new HashSet<>();
+    private Map<Long, NodeRef> members = Map.of();
+    private Ticket storedTicket;
+
+    /** When the lifting of the fences began, or 0. */
+    private long liftingTick;
 
     /** {@code onRewound} is given the name of a node that has seen this process at a later time. */
-    Peers(Surroundings surroundings, Collection<? extends Replica<?>> replicas, Consumer<String> onRewound) {
+    Peers(
+            Surroundings surroundings,
+            Arbiters arbiters,
+            Collection<? extends Replica<?>> replicas,
+            Consumer<String> onRewound,
+            Runnable onFence) {
         this.surroundings = surroundings;
         this.outbox = surroundings.outbox();
+        this.ticker = surroundings.ticker();
+        this.arbiters = arbiters;
         this.replicas = replicas;
         this.onRewound = onRewound;
+        this.onFence = onFence;
+        this.storedTicket = arbiters.ticket();
+    }
+
+    Arbiters arbiters() {
+        return arbiters;
+    }
+
+    boolean isFenced(long nodeId) {
+        return fenced.contains(nodeId);
+    }
+
+    boolean isSilent(long nodeId) {
+        return ticker.since(heardTick(nodeId)) >= SILENCE_TICKS;
     }
 
     List<GroupMessage> admit(GroupBatch batch) {
+        long senderId = batch.getSender().getId();
+        heardTicks.put(senderId, ticker.now());
         Rounds.Finding finding = outbox.rounds().receive(batch);
         if (finding == Rounds.Finding.REWOUND) {
             onRewound.accept(batch.getSender().getName());
         }
         if (finding != Rounds.Finding.IN_STEP && batch.getMessagesCount() > 0) {
             outbox.introduce(batch.getSender());
+        }
+        if (isFenced(senderId)) {
+            beginLifting();
+            return List.of();
         }
         return switch (finding) {
             case IN_STEP -> batch.getMessagesList();
@@ -45,15 +105,85 @@ final class Peers {
         };
     }
 
-    /** Two followers have nothing else to say to each other, and could not tell if one went back in time. */
     void tick() {
-        if (surroundings.ticker().now() % GREETING_TICKS == 0) {
-            outbox.greetNeglected(Members.others(
-                            replicas.stream()
-                                    .map(replica -> replica.log().effectiveMembers())
-                                    .toList(),
-                            surroundings.selfId())
-                    .values());
+        arbiters.tick(!replicas.stream().allMatch(Replica::hasJoined));
+        followTicket();
+        if (ticker.now() % GREETING_TICKS != 0) {
+            return;
         }
+        members = Members.others(
+                replicas.stream()
+                        .map(replica -> replica.log().effectiveMembers())
+                        .toList(),
+                surroundings.selfId());
+        // Two followers have nothing else to say to each other.
+        outbox.greetNeglected(members.values());
+        if (liftingTick != 0) {
+            if (ticker.since(liftingTick) > SPENDING_TICKS
+                    && members.keySet().stream().noneMatch(this::isSilent)) {
+                liftWithoutArbiters();
+            }
+        } else if (fenced.isEmpty() && arbiters.wantsOthers()) {
+            arbiters.takeOthers();
+        } else if (!members.keySet().containsAll(fenced) && (arbiters.haveAnsweredAfter(0) || arbiters.wantsOthers())) {
+            beginLifting();
+        } else {
+            fenceTheSilent();
+        }
+    }
+
+    /** A node that is cut off from its arbiters too fences nobody, since it could not take them back. */
+    private void fenceTheSilent() {
+        int before = fenced.size();
+        if (members.keySet().stream().anyMatch(id -> !isFenced(id) && ticker.since(heardTick(id)) > SUSPICION_TICKS)) {
+            arbiters.check();
+        }
+        for (NodeRef member : members.values()) {
+            long id = member.getId();
+            if (isSilent(id) && arbiters.haveAnsweredAfter(ticker.now() - 2 * GREETING_TICKS) && fenced.add(id)) {
+                LOGGER.info("{} is silent, and is fenced until it is heard again", member.getName());
+                onFence.run();
+            }
+        }
+        if (fenced.size() > before) {
+            store();
+        }
+    }
+
+    private void beginLifting() {
+        if (liftingTick == 0) {
+            liftingTick = ticker.now();
+            arbiters.spend(this::followTicket);
+        }
+    }
+
+    private void followTicket() {
+        if (liftingTick != 0 && !arbiters.isSpending()) {
+            liftingTick = 0;
+            fenced.removeIf(id -> !isSilent(id) || !members.containsKey(id));
+        }
+        if (!arbiters.ticket().equals(storedTicket)) {
+            store();
+        }
+    }
+
+    /** An incarnation that every member has stored makes all earlier disks old, fences and all. */
+    private void liftWithoutArbiters() {
+        LOGGER.warn("The arbiters do not answer, so the replicas rejoin in order to take back the fenced nodes");
+        fenced.clear();
+        liftingTick = 0;
+        arbiters.takeOthers();
+        List.copyOf(replicas).stream().filter(Replica::hasJoined).forEach(Replica::beginAgain);
+    }
+
+    private void store() {
+        storedTicket = arbiters.ticket();
+        replicas.stream()
+                .filter(Replica::hasJoined)
+                .forEach(replica -> replica.incarnation().storeFences());
+    }
+
+    private long heardTick(long nodeId) {
+        return heardTicks.computeIfAbsent(nodeId, _ -> ticker.now());
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** The reads of one term of office. Those that come while one round trip is under way share the next. */
+/** The reads of one term as the leader. Those that come while one round trip is under way share the next. */
 final class ReadBarriers {
     private static final int MAX_WAITING = 1 << 16;
 

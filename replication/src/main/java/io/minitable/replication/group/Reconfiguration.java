@@ -7,10 +7,10 @@ import io.minitable.replication.consensus.Leadership;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Surroundings;
 import io.minitable.replication.log.GroupLog;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +26,9 @@ final class Reconfiguration {
     private final Leadership leadership;
     private final List<NodeRef> wanted;
     private final long nonce;
-    private final Set<Long> answered = new HashSet<>();
+
+    /** The run of each node's process that last answered, or asked to rejoin. */
+    private final Map<Long, Long> runs = new HashMap<>();
 
     /** A learner has caught up if it has applied what was committed a moment ago. */
     private long recentIndex;
@@ -58,7 +60,13 @@ final class Reconfiguration {
 
     void receive(NodeRef sender, GroupMessage.Report report) {
         if (report.getNonce() == nonce) {
-            answered.add(sender.getId());
+            runs.put(sender.getId(), report.getRun());
+        }
+    }
+
+    void noteRejoining(NodeRef sender, long run) {
+        if (Members.contains(log.effectiveMembers().getLearnersList(), sender.getId())) {
+            runs.put(sender.getId(), run);
         }
     }
 
@@ -80,7 +88,7 @@ final class Reconfiguration {
             return removeVoter(members);
         }
         if (members.getLearnersCount() > 0) {
-            return promote(members, members.getLearners(0));
+            return promote(members, members.getLearners(0)).or(() -> readmit(members));
         }
         Optional<NodeRef> missing = wanted.stream()
                 .filter(node -> !Members.isMember(members, node.getId()))
@@ -91,8 +99,10 @@ final class Reconfiguration {
 
     /** Replicas that restart wait for every member, so a node is added only once it has answered. A late wish may name a dead one. */
     private Optional<GroupMembers> add(GroupMembers members, NodeRef node) {
-        if (answered.contains(node.getId())) {
-            return Optional.of(members.toBuilder().addLearners(node).build());
+        Long run = runs.get(node.getId());
+        if (run != null) {
+            return Optional.of(
+                    members.toBuilder().addLearners(node).setLearnerRun(run).build());
         }
         if (surroundings.ticker().now() >= nextInquiryTick) {
             nextInquiryTick = surroundings.ticker().now() + INQUIRY_TICKS;
@@ -102,6 +112,13 @@ final class Reconfiguration {
             surroundings.outbox().send(node, inquiry.build());
         }
         return Optional.empty();
+    }
+
+    /** A learner that has restarted would wait for every voter, the dead one that it is to replace included. */
+    private Optional<GroupMembers> readmit(GroupMembers members) {
+        return Optional.ofNullable(runs.get(members.getLearners(0).getId()))
+                .filter(run -> run != members.getLearnerRun())
+                .map(run -> members.toBuilder().setLearnerRun(run).build());
     }
 
     private Optional<GroupMembers> promote(GroupMembers members, NodeRef learner) {

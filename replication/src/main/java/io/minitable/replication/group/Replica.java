@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The local replica of one group: its log, its machine and its seat, and the order in which they may act. */
+/** The local replica of one group: its log, its machine and its role, and the order in which they may act. */
 final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
@@ -32,27 +32,27 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private final Surroundings surroundings;
     private final GroupLog log;
     private final Applier<R> applier;
-    private final Seat<R> seat;
+    private final Roles<R> roles;
     private final CatchUp<R> catchUp;
-    private boolean beganBlank;
-
-    private @Nullable CompletableFuture<Void> forcing;
+    private Incarnation incarnation;
     private @Nullable View announced;
-
-    /** No earlier life of this replica can have applied an entry after this index. Unknown until it has joined. */
-    private long newAfterIndex = Long.MAX_VALUE;
 
     private long invitedAtIndex;
     private boolean creating;
-    private boolean stopped;
 
     Replica(Host<R> host, GroupLog log) {
         this.host = host;
         this.surroundings = host.surroundings;
         this.log = log;
-        this.beganBlank = log.isBlank() && !log.isTombstone() && !log.damage().exists();
+        this.incarnation = new Incarnation(surroundings, host.peers, log);
+        if (isUntouched()) {
+            incarnation.countAsFirstIf(() -> host.isNew(id()));
+        }
+        if (incarnation.isFirst()) {
+            incarnation.numberAsFirst();
+        }
         this.applier = new Applier<>(surroundings.environment(), log, this::onProgress);
-        this.seat = new Seat<>(host, log, applier, this);
+        this.roles = new Roles<>(host, log, applier, this);
         this.catchUp = new CatchUp<>(host, this, log);
     }
 
@@ -63,12 +63,12 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     @Override
     public boolean isLeader() {
-        return seat.isLeader();
+        return roles.isLeader();
     }
 
     @Override
     public Optional<NodeRef> leader() {
-        return seat.leader();
+        return roles.leader();
     }
 
     @Override
@@ -99,7 +99,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
                 appliedIndex(),
                 applier.hasState(),
                 log.damage().exists(),
-                hasJoined() ? List.of() : catchUp.waitingFor(),
+                hasJoined() ? List.of() : incarnation.waitingFor(),
                 caughtUp);
     }
 
@@ -110,55 +110,56 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
             return CompletableFuture.failedFuture(SqlState.LIMIT_EXCEEDED.error(
                     "a write of " + command.size() + " bytes is over the limit of " + MAX_COMMAND_BYTES));
         }
-        return seat.propose(command);
+        return roles.propose(command);
     }
 
     @Override
     public CompletableFuture<Void> readBarrier() {
-        return seat.readBarrier();
+        return roles.readBarrier();
     }
 
     @Override
     public void transferLeadership(NodeRef target) {
-        seat.office().ifPresent(office -> office.leadership().transferTo(target));
+        roles.duties().ifPresent(duties -> duties.leadership().transferTo(target));
     }
 
     @Override
     public void setVoters(List<NodeRef> wanted) {
         checkArgument(!wanted.isEmpty() && wanted.size() <= Members.MAX_VOTERS, "a group has 1 to 3 voters");
-        seat.office().ifPresent(office -> office.setVoters(wanted));
+        roles.duties().ifPresent(duties -> duties.setVoters(wanted));
     }
 
     @Override
     public void split(long index, long childId, StateMachine<R> child) {
-        seat.office().ifPresent(office -> office.leadership().announceCommit());
+        roles.duties().ifPresent(duties -> duties.leadership().announceCommit());
         Replica<R> replica = host.adopt(childId);
         if (replica != null) {
-            replica.found(
-                    child,
-                    index > newAfterIndex || replica.isFirstLife(),
-                    seat.office().isPresent());
+            if (replica.isUntouched()) {
+                Incarnation parent = incarnation;
+                replica.incarnation.countAsFirstIf(() -> parent.isFirstToApply(index));
+            }
+            replica.found(child, roles.duties().isPresent());
         }
     }
 
     @Override
     public CompletableFuture<Void> force() {
-        if (forcing != null) {
-            return forcing;
+        if (roles.current() instanceof Role.Forcing<R> forcing) {
+            return forcing.result();
         }
-        if (seat.office().isPresent() && log.effectiveMembers().getVotersCount() == 1) {
+        if (roles.duties().isPresent() && log.effectiveMembers().getVotersCount() == 1) {
             return Futures.done();
         }
         if (!applier.hasState() || catchUp.isTransferring()) {
             return CompletableFuture.failedFuture(SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "this replica has no complete copy of group " + id(), "Force another replica, or try again."));
         }
-        LOGGER.warn("forcing group {} on with this replica alone", id());
         CompletableFuture<Void> forced = new CompletableFuture<>();
-        forcing = forced;
-        seat.leave();
+        roles.become(new Role.Forcing<>(forced));
         var _ = Leap.take(host, this).thenRun(() -> join(true)).whenComplete((_, failure) -> {
-            forcing = null;
+            if (roles.current() instanceof Role.Forcing) {
+                beginAgain();
+            }
             Futures.<Void>settle(forced, null, failure);
         });
         onProgress();
@@ -167,7 +168,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     @Override
     public void rebuild() {
-        if (applier.machine() != null && !stopped) {
+        if (applier.machine() != null && !isStopped()) {
             LOGGER.warn("rebuilding the replica of group {}", id());
             applier.detach();
             host.store.destroy(id());
@@ -181,14 +182,14 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     @Override
     public void onProgress() {
-        if (stopped) {
+        if (isStopped()) {
             return;
         }
-        seat.followLeadership();
+        roles.followLeadership();
         applier.apply();
-        log.evictThrough(Math.min(applier.hasState() ? appliedIndex() : Long.MAX_VALUE, seat.sharedIndex()));
+        log.evictThrough(Math.min(applier.hasState() ? appliedIndex() : Long.MAX_VALUE, roles.sharedIndex()));
         announce();
-        seat.office().ifPresent(Office::onProgress);
+        roles.duties().ifPresent(LeaderDuties::onProgress);
     }
 
     GroupLog log() {
@@ -199,22 +200,21 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         return applier;
     }
 
-    boolean hasJoined() {
-        return newAfterIndex != Long.MAX_VALUE;
+    Incarnation incarnation() {
+        return incarnation;
     }
 
-    /** Whether this node can never have had a replica of the group before. */
-    boolean isFirstLife() {
-        return beganBlank && host.isNew(id());
+    boolean hasJoined() {
+        return roles.current() instanceof Role.Joined;
     }
 
     /** Whether the replica may fetch from others. */
     boolean isOpen() {
-        return !stopped && !creating && forcing == null;
+        return !creating && (hasJoined() || roles.current() instanceof Role.Recovering);
     }
 
     long leaderId() {
-        return seat.leaderId();
+        return roles.leaderId();
     }
 
     /** The index of the snapshot that this replica could give, or 0. */
@@ -254,8 +254,8 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         creating = true;
         return host.flusher.flush().thenCompose(_ -> {
             creating = false;
-            if (!stopped) {
-                found(machine, isFirstLife(), eager);
+            if (!isStopped()) {
+                found(machine, eager);
             }
             return synced();
         });
@@ -264,15 +264,13 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     /** Brings the log to a snapshot's position, which has to be durable before the snapshot is. */
     CompletableFuture<Void> prepareFor(GroupPosition position) {
         if (position.getIndex() > log.commitIndex()) {
-            seat.leave();
-            if (log.matches(position.getIndex(), position.getTerm())) {
-                log.commit(position.getIndex());
-            } else {
-                log.reset(position);
-            }
-            if (hasJoined()) {
-                takeSeat(false);
-            }
+            roles.withoutConsensus(() -> {
+                if (log.matches(position.getIndex(), position.getTerm())) {
+                    log.commit(position.getIndex());
+                } else {
+                    log.reset(position);
+                }
+            });
         }
         return synced();
     }
@@ -291,29 +289,31 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         }
         host.count(Event.REJOINED);
         join(log.term() > 1
-                || Members.contains(log.effectiveMembers().getVotersList().subList(0, 1), surroundings.selfId()));
+                        || Members.contains(
+                                log.effectiveMembers().getVotersList().subList(0, 1), surroundings.selfId()))
+                .ifPresent(host::count);
     }
 
     void receive(NodeRef sender, GroupMessage message) {
         if (message.hasInquiry()) {
             GroupMessage.Inquiry inquiry = message.getInquiry();
-            seat.office().ifPresent(office -> office.leadership().heard(sender.getId(), inquiry.getAppliedIndex()));
-            catchUp.answer(sender, inquiry, seat.office().isPresent());
+            roles.duties().ifPresent(duties -> duties.receive(sender, inquiry));
+            catchUp.answer(sender, inquiry);
         } else if (message.hasReport()) {
             catchUp.receive(sender, message);
-            seat.office().ifPresent(office -> office.receive(sender, message.getReport()));
+            roles.duties().ifPresent(duties -> duties.receive(sender, message.getReport()));
         } else {
             if (message.hasAppend() || message.hasBallot()) {
                 invitedAtIndex = Math.max(invitedAtIndex, message.getMembersIndex());
                 catchUp.observe(sender, message);
             }
-            seat.receive(sender, message);
+            roles.receive(sender, message);
         }
     }
 
     void tick() {
         onProgress();
-        seat.office().ifPresent(Office::tick);
+        roles.duties().ifPresent(LeaderDuties::tick);
         catchUp.tick();
         if (catchUp.isAbandoned()) {
             host.forget(this);
@@ -322,16 +322,20 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     /** Goes back to where a start leaves it, because the process was restored with its memory and may have lived on. */
     void rewind() {
-        beganBlank = false;
-        if (forcing == null && !isAlone()) {
-            seat.leave();
-            newAfterIndex = Long.MAX_VALUE;
+        if (!(roles.current() instanceof Role.Forcing) && !isAlone()) {
+            beginAgain();
             if (!log.isBlank()) {
                 log.damage().markRewound();
             }
-            catchUp.beginAgain();
-            onProgress();
         }
+    }
+
+    /** Begins a new incarnation, which trusts no earlier report. */
+    void beginAgain() {
+        roles.become(new Role.Recovering<>());
+        incarnation = new Incarnation(surroundings, host.peers, log);
+        announce();
+        catchUp.inquireSoon();
     }
 
     /** Whether the group has no other member. */
@@ -341,16 +345,16 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     /** Ends all activity, for good. */
     void stop() {
-        stopped = true;
-        seat.leave();
+        roles.become(new Role.Stopped<>());
         applier.detach();
     }
 
-    /** Stops, and records that the log holds all that this life has promised. */
+    /** Stops, and records that the log holds all that this incarnation has promised. */
     CompletableFuture<Void> stopCleanly() {
+        boolean joined = hasJoined();
         stop();
-        if (hasJoined()) {
-            catchUp.lives().close();
+        if (joined) {
+            incarnation.close();
         }
         return synced();
     }
@@ -360,29 +364,31 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
         return catchUp.transferEnded();
     }
 
-    private void found(StateMachine<R> machine, boolean firstLife, boolean eager) {
+    private void found(StateMachine<R> machine, boolean eager) {
         checkState(applier.machine() == null, "group %s already has a machine", id());
-        boolean untouched = log.isBlank() && !log.isTombstone() && !log.damage().exists();
+        boolean untouched = isUntouched();
         restore(machine);
-        if (firstLife && untouched) {
-            catchUp.lives().becomeFirst();
-            join(eager);
+        if (untouched && incarnation.isFirst()) {
+            var _ = join(eager);
         }
         onProgress();
         catchUp.inquireSoon();
     }
 
-    private void join(boolean eager) {
-        newAfterIndex = log.lastIndex();
-        log.damage().clear();
-        catchUp.lives().open();
-        takeSeat(eager);
+    private Optional<Event> join(boolean eager) {
+        Optional<Event> reason = incarnation.open();
+        if (!isStopped()) {
+            roles.join(eager);
+        }
+        return reason;
     }
 
-    private void takeSeat(boolean eager) {
-        if (!stopped) {
-            seat.take(eager);
-        }
+    private boolean isUntouched() {
+        return log.isBlank() && !log.isTombstone() && !log.damage().exists();
+    }
+
+    private boolean isStopped() {
+        return roles.current() instanceof Role.Stopped;
     }
 
     private void announce() {

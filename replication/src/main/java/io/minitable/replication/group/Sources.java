@@ -12,6 +12,7 @@ import io.minitable.replication.StateMachine;
 import io.minitable.replication.consensus.Leadership;
 import io.minitable.replication.consensus.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import io.minitable.replication.log.LogEnd;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,17 @@ final class Sources {
 
     CompletableFuture<FetchEntriesResponse> fetchEntries(FetchEntriesRequest request) {
         GroupLog log = replica(request.getGroupId(), request.getSourceId()).log();
+        LogEnd readerEnd = LogEnd.of(request.getReaderEnd());
+        return log.end().isAfter(readerEnd)
+                ? read(log, request)
+                : log.damage()
+                        .salvage(readerEnd, readerEnd)
+                        .or(() -> log.damage()
+                                .salvage(new LogEnd(request.getAfterTerm(), request.getAfterIndex()), readerEnd))
+                        .orElseGet(() -> CompletableFuture.completedFuture(FetchEntriesResponse.getDefaultInstance()));
+    }
+
+    private CompletableFuture<FetchEntriesResponse> read(GroupLog log, FetchEntriesRequest request) {
         long previousIndex = Math.clamp(request.getAfterIndex(), log.baseIndex(), log.lastIndex());
         surroundings.retention().claim(log.groupId(), request.getReaderId(), previousIndex);
         GroupMessage.Append.Builder append = Leadership.appendAfter(log, previousIndex);

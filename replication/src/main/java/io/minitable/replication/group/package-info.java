@@ -1,10 +1,9 @@
 /**
- * The life of replicas on one node: starting, applying, catching up, moving and leaving.
+ * What replicas do on one node: starting, applying, catching up, moving and leaving.
  *
- * <p>A replica has three parts, and each may be missing. Its <em>log</em> is blank until it is founded or takes a
- * snapshot. Its <em>machine</em> is missing until then too, and also for a split's child after a crash, until the
- * parent applies the split again. Its <em>seat</em> is taken only once the replica has <em>joined</em>: it has either
- * had no earlier life, or has heard from every node that could have counted on that life.
+ * <p>A replica's <em>log</em> is blank until it is founded or takes a snapshot. Its <em>machine</em> is missing until
+ * then too, and also for a split's child after a crash, until the parent applies the split again. Each start begins a
+ * new <em>incarnation</em>, whose <em>role</em> is to recover until the rule in {@code rejoin} lets it <em>join</em>.
  */
 @NullMarked
 package io.minitable.replication.group;

@@ -1,11 +1,15 @@
 package io.minitable.replication.log;
 
+import io.minitable.protocol.FetchEntriesResponse;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What a group's log is known to have lost, and the good entries beyond the loss. The log itself is always one without
@@ -115,18 +119,46 @@ public final class Damage {
         return false;
     }
 
-    private void splice(Fragment fragment, long afterIndex, Runnable done) {
+    /** Reads some good entries that continue another replica's log from one of its entries, and end after it. */
+    public Optional<CompletableFuture<FetchEntriesResponse>> salvage(LogEnd after, LogEnd readerEnd) {
+        return fragments.stream()
+                .filter(fragment ->
+                        exists() && fragment.has(after) && fragment.end().isAfter(readerEnd))
+                .findFirst()
+                .map(fragment -> {
+                    FetchEntriesResponse.Builder response = FetchEntriesResponse.newBuilder()
+                            .setTerm(log.term())
+                            .setLastTerm(fragment.end().term())
+                            .setLastIndex(fragment.lastIndex());
+                    GroupMessage.Append.Builder append = GroupMessage.Append.newBuilder()
+                            .setPreviousIndex(after.index())
+                            .setPreviousTerm(after.term())
+                            .setCommitIndex(fragment.commitIndex);
+                    CompletableFuture<FetchEntriesResponse> result = new CompletableFuture<>();
+                    shared.read(
+                            partAfter(fragment, after.index()),
+                            contents -> result.complete(response.setAppend(append.addAllEntries(contents))
+                                    .build()));
+                    return result;
+                });
+    }
+
+    private static List<Entry> partAfter(Fragment fragment, long index) {
         List<Entry> part = new ArrayList<>();
         long bytes = 0;
-        for (Entry entry : fragment.after(afterIndex)) {
+        for (Entry entry : fragment.after(index)) {
             if (bytes >= SPLICE_BYTES) {
                 break;
             }
             part.add(entry);
             bytes += entry.sizeBytes;
         }
+        return part;
+    }
+
+    private void splice(Fragment fragment, long afterIndex, Runnable done) {
         LogEnd before = log.end();
-        shared.read(part, contents -> {
+        shared.read(partAfter(fragment, afterIndex), contents -> {
             if (fragments.contains(fragment) && log.end().equals(before) && log.commitIndex() <= afterIndex) {
                 for (GroupEntry content : contents) {
                     log.append(content);

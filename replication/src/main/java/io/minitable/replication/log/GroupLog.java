@@ -28,7 +28,7 @@ public final class GroupLog {
     private int term;
     private long votedFor;
     private GroupPosition base = GroupPosition.getDefaultInstance();
-    private GroupLives lives = GroupLives.getDefaultInstance();
+    private GroupLives incarnations = GroupLives.getDefaultInstance();
     private long commitIndex;
     private long evictedIndex;
     private long cachedBytes;
@@ -154,12 +154,12 @@ public final class GroupLog {
         termPosition = statePosition;
     }
 
-    public GroupLives lives() {
-        return lives;
+    public GroupLives incarnations() {
+        return incarnations;
     }
 
-    public void setLives(GroupLives newLives) {
-        lives = newLives;
+    public void setIncarnations(GroupLives changed) {
+        incarnations = changed;
         writeState(false);
     }
 
@@ -318,7 +318,7 @@ public final class GroupLog {
     void restore(GroupState state, long position, int storedTerm, Fragment stored) {
         term = storedTerm;
         votedFor = storedTerm == state.getTerm() ? state.getVotedFor() : 0;
-        lives = state.getLives();
+        incarnations = state.getIncarnations();
         statePosition = position;
         restartAt(state.getBase(), stored.entries, stored.commitIndex);
     }
@@ -355,7 +355,7 @@ public final class GroupLog {
                 .setTerm(term)
                 .setVotedFor(votedFor)
                 .setBase(base)
-                .setLives(lives)
+                .setIncarnations(incarnations)
                 .setEnd(end().stored())
                 .setCommitted(positionAt(commitIndex))
                 .setReplacesEntries(replacesEntries);

@@ -9,11 +9,11 @@ public record LogEnd(int term, long index) implements Comparable<LogEnd> {
 
     static final LogEnd NONE = new LogEnd(0, 0);
 
-    static LogEnd of(GroupLogEnd stored) {
+    public static LogEnd of(GroupLogEnd stored) {
         return new LogEnd(stored.getTerm(), stored.getIndex());
     }
 
-    GroupLogEnd stored() {
+    public GroupLogEnd stored() {
         return GroupLogEnd.newBuilder().setTerm(term).setIndex(index).build();
     }
 

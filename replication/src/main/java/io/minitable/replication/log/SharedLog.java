@@ -95,6 +95,11 @@ public final class SharedLog {
         return earlierRun != 0 && earlierRun == wholeRun;
     }
 
+    /** The position up to which every record is durable. */
+    public long syncedPosition() {
+        return syncedPosition;
+    }
+
     public int segmentCount() {
         return Segments.segment(nextPosition) - firstSegment + 1;
     }

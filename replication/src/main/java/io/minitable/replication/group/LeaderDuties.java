@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a replica does for one term as the leader: proposals, reads, changes of members, and handing over. */
-final class Office<R> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Office.class);
+final class LeaderDuties<R> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderDuties.class);
     private static final long MAX_CACHED_BYTES = 64 << 20;
 
     private final Host<R> host;
@@ -33,7 +33,7 @@ final class Office<R> {
     /** The log's own commit index may come from the message that deposes this leader, and cover other entries. */
     private long commitIndex;
 
-    Office(Host<R> host, GroupLog log, Applier<R> applier, Consensus consensus, Leadership leadership) {
+    LeaderDuties(Host<R> host, GroupLog log, Applier<R> applier, Consensus consensus, Leadership leadership) {
         this.host = host;
         this.surroundings = host.surroundings;
         this.log = log;
@@ -74,6 +74,13 @@ final class Office<R> {
     void setVoters(List<NodeRef> wanted) {
         if (reconfiguration == null || !reconfiguration.aimsAt(wanted)) {
             reconfiguration = new Reconfiguration(surroundings, log, leadership, wanted);
+        }
+    }
+
+    void receive(NodeRef sender, GroupMessage.Inquiry inquiry) {
+        leadership.heard(sender.getId(), inquiry.getAppliedIndex());
+        if (reconfiguration != null && inquiry.getIncarnation() > 0) {
+            reconfiguration.noteRejoining(sender, inquiry.getRun());
         }
     }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
  * A life that starts from an older disk must get a higher number than the life before it, whatever that one's history.
  * Otherwise a copy from the end of the earlier life would pass for current beside an emptied disk.
  */
-class NumberedLivesTest {
+class IncarnationsTest {
     private static final long CHILD = 2;
 
     private final TestGroups groups = new TestGroups(2, 5);
@@ -60,7 +60,7 @@ class NumberedLivesTest {
         network.isolate(forgetful.self.getAddress());
         groups.await("it to be forgotten", () -> forgetful.host.groups().isEmpty());
         network.hold(
-                sentBy(forgetful).and(carrying(message -> message.getInquiry().getLife() > 1)));
+                sentBy(forgetful).and(carrying(message -> message.getInquiry().getIncarnation() > 1)));
         network.heal();
         groups.awaitSettled(GROUP);
         network.hold(_ -> false);
@@ -138,13 +138,13 @@ class NumberedLivesTest {
         third.restart();
         groups.await("the witness to join", () -> third.count("rejoined") == 1);
 
-        List<GroupLives.Witnessed> reported = new ArrayList<>();
+        List<GroupLives.Known> reported = new ArrayList<>();
         network.observe(packet -> Packets.messages(packet).stream()
                 .filter(_ -> sentBy(third).test(packet))
-                .forEach(message -> reported.addAll(message.getReport().getLivesList())));
+                .forEach(message -> reported.addAll(message.getReport().getIncarnationsList())));
         first.restart();
         world.runFor(Duration.ofSeconds(1));
-        assertThat(reported).anyMatch(life -> life.getNodeId() == forgetful.self.getId() && life.getLife() == 2);
+        assertThat(reported).anyMatch(life -> life.getNodeId() == forgetful.self.getId() && life.getIncarnation() == 2);
     }
 
     private void foundAndLiveAgain() {
