@@ -33,6 +33,7 @@ specification that it was built to. None of them is in this repository.
 
 **Writes and storage**
 
+- [Batches of conditional upserts, and hot counters](batched-upserts.md)
 - [How the client orders, batches and retries](client-batching.md)
 - [A client that is restored with its memory](restored-clients.md)
 - [Writes through SQL](sql-writes.md)

@@ -1,6 +1,7 @@
 package io.minitable.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -10,7 +11,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,6 +154,61 @@ class BatchesTest {
                 .containsExactly(1, 0, 0, 1, 1, 1, 1);
 
         assertThat(sql.rows("SELECT * FROM b_counts ORDER BY id")).isEqualTo("1|8 2|21 3|2 4|1 5|21 150|3");
+    }
+
+    @Test
+    void conditionalStatementsHaveTheirOwnCountsAndStopAtTheFirstError() throws SQLException {
+        create("b_conditions");
+        sql.run("INSERT INTO b_conditions VALUES (1, 0), (2, 9), (150, 0), (4, 2147483647)");
+
+        assertThat(batch(
+                        "INSERT INTO b_conditions AS t VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = excluded.n WHERE t.n < excluded.n",
+                        1,
+                        2,
+                        3,
+                        150,
+                        1,
+                        3))
+                .containsExactly(0, 0, 1, 1, 1, 1);
+        assertThat(sql.rows("SELECT * FROM b_conditions ORDER BY id")).isEqualTo("1|4 2|9 3|5 4|2147483647 150|3");
+
+        String increment = "UPDATE b_conditions SET n = n + 1 WHERE id = ? AND ? >= 0";
+        assertThatThrownBy(() -> batch(increment, 7, 8, 4, 1))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("22003"));
+        assertThatThrownBy(() -> batch(increment, 2, 4, 1))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("40003"));
+        assertThat(sql.rows("SELECT * FROM b_conditions ORDER BY id")).isEqualTo("1|4 2|10 3|5 4|2147483647 150|3");
+    }
+
+    @Test
+    void batchesOfCountersThatRaceLoseNoIncrement() throws Exception {
+        create("b_race");
+        List<Callable<Integer>> writers = IntStream.range(0, 4)
+                .<Callable<Integer>>mapToObj(writer -> () -> {
+                    try (Sql own = Sql.connect(writer % 2);
+                            PreparedStatement add = own.connection()
+                                    .prepareStatement(
+                                            "INSERT INTO b_race AS t VALUES (?, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1")) {
+                        for (int i = 0; i < 200; i++) {
+                            add.setInt(1, 80 + (i + 10 * writer) % 40);
+                            add.addBatch();
+                        }
+                        return IntStream.of(add.executeBatch()).sum();
+                    }
+                })
+                .toList();
+
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Integer> written : threads.invokeAll(writers)) {
+                assertThat(written.get()).isEqualTo(200);
+            }
+        }
+
+        assertThat(sql.rows("SELECT count(*), min(n), max(n) FROM b_race")).isEqualTo("40|20|20");
     }
 
     @Test

@@ -30,6 +30,7 @@ final class Conversation {
     private final Portals portals;
     private final PreparedStatements prepared;
     private final Dispatcher dispatcher;
+    private final WriteSeries series;
 
     Conversation(SessionState session, Portals portals, PreparedStatements prepared, Dispatcher dispatcher) {
         this.session = session;
@@ -37,12 +38,13 @@ final class Conversation {
         this.portals = portals;
         this.prepared = prepared;
         this.dispatcher = dispatcher;
+        this.series = new WriteSeries(dispatcher);
     }
 
     void answer(Frame frame) {
         if (frame.type() == Frame.PARSE || frame.type() == Frame.BIND) {
             var pipeline = new Pipeline(frame, session.connection(), this, prepared, portals);
-            if (pipeline.isBatch() && WriteSeries.run(dispatcher, pipeline::next) > 0) {
+            if (pipeline.isBatch() && series.run(pipeline::next) > 0) {
                 return;
             }
         }
@@ -73,13 +75,10 @@ final class Conversation {
     }
 
     private int runTogether(Iterator<Statement> statements) {
-        return WriteSeries.run(
-                dispatcher,
-                () -> statements.hasNext()
-                        ? new WriteSeries.Candidate(
-                                new Portal(statements.next(), Parameters.NONE, Formats.TEXT, null),
-                                output::commandComplete)
-                        : null);
+        return series.run(() -> statements.hasNext()
+                ? new WriteSeries.Candidate(
+                        new Portal(statements.next(), Parameters.NONE, Formats.TEXT, null), output::commandComplete)
+                : null);
     }
 
     private void runAlone(Statement statement) {

@@ -113,6 +113,11 @@ final class Dispatcher {
                 write, portal.parameters(), new StatementContext(services, session, namespace, portal.cancellation()));
     }
 
+    /** Waits, where it can be cancelled. See {@link LoneWrite#awaitReady}. */
+    int awaitReady(Portal portal, LoneWrite write) {
+        return activity.run(portal.cancellation(), session.settings().changeTimeout(), write::awaitReady);
+    }
+
     /** Waits, where it can be cancelled, for a statement that was sent ahead. See {@link LoneWrite#awaitTag}. */
     Optional<String> awaitTag(Portal portal, LoneWrite write, CompletableFuture<WriteResult> outcome) {
         Optional<String> tag =

@@ -1,43 +1,37 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.Key;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import io.minitable.sql.fetch.Cancellation;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
- * Makes this gateway's sessions take turns to read and change one row. Conditional writes are right without it, but on
- * a busy counter most of them would be wasted.
+ * Makes this gateway's sessions take turns to read and change one row, in order of arrival. Conditional writes are right
+ * without it, but on a busy counter most of them would be wasted. Only those that want the same row wait for each other.
  */
 public final class KeyLocks {
-    private static final int STRIPES = 4096;
+    private record Row(long tableId, Key key) {}
 
-    /** A stripe is shared by unrelated keys, so nobody waits long for one whose tablet is stuck. */
-    private static final long PATIENCE_MILLIS = 250;
+    /** For each row that someone is changing, the end of the last turn that was asked for. */
+    private final Map<Row, CompletableFuture<Boolean>> lastTurns = new ConcurrentHashMap<>();
 
-    private final List<ReentrantLock> stripes =
-            Stream.generate(() -> new ReentrantLock(true)).limit(STRIPES).toList();
-
-    public <T> T inTurn(Key key, Supplier<T> work) {
-        ReentrantLock stripe = stripes.get(Math.floorMod(key.hashCode(), STRIPES));
-        boolean locked = tryLock(stripe);
+    public <T> T inTurn(long tableId, Key key, Cancellation cancellation, Supplier<T> work) {
+        var row = new Row(tableId, key);
+        var turn = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> previous = lastTurns.put(row, turn);
         try {
+            if (previous != null) {
+                boolean _ = cancellation.await(previous);
+            }
             return work.get();
         } finally {
-            if (locked) {
-                stripe.unlock();
-            }
-        }
-    }
-
-    private static boolean tryLock(ReentrantLock stripe) {
-        try {
-            return stripe.tryLock(PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            return false;
+            // A session that gave up waiting passes its turn on only when that has come.
+            (previous == null ? CompletableFuture.completedFuture(true) : previous).thenRun(() -> {
+                lastTurns.remove(row, turn);
+                turn.complete(true);
+            });
         }
     }
 }

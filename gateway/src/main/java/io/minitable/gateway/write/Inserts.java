@@ -7,6 +7,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Interpreter;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.write.LoneChange.Miss;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
@@ -56,20 +57,29 @@ final class Inserts {
         }
     }
 
-    /** The one change that the statement comes to, if it has one row of constants and needs no read. */
-    Optional<Change> loneChange() {
+    /** The one change that the statement comes to, if it has one row of constants. */
+    Optional<LoneChange> loneChange() {
         if (insert.source() instanceof Relation.Values values && values.rows().size() > 1) {
             return Optional.empty();
         }
         BoundWrite.OnConflict conflict = insert.onConflict();
-        return Interpreter.constantRows(insert.source()).map(rows -> {
+        return Interpreter.constantRows(insert.source()).flatMap(rows -> {
             List<@Nullable Object> row = Arrays.asList(rows.getFirst());
             Change insertion = NewRows.insertion(schema, row);
             if (conflict == null || conflict.assignments().isEmpty()) {
-                return insertion;
+                return Optional.of(LoneChange.known(insertion, conflict == null ? Miss.STOPS : Miss.CHANGES_NO_ROW));
             }
-            return onlyCopies(conflict) ? merge(insertion.key(), row, conflict.assignments()) : null;
+            Change merge = onlyCopies(conflict) ? merge(insertion.key(), row, conflict.assignments()) : null;
+            return merge != null
+                    ? Optional.of(LoneChange.known(merge, Miss.IMPOSSIBLE))
+                    : LoneChange.guessed(
+                            fromRows(conflict),
+                            insertion.withProposed(insertion.write().value()));
         });
+    }
+
+    private RowChanges fromRows(BoundWrite.OnConflict conflict) {
+        return new RowChanges(context, write, conflict.condition(), conflict.assignments(), conflict.excluded());
     }
 
     /** Whether DO UPDATE always sets columns to just what was proposed for them. */
@@ -81,8 +91,7 @@ final class Inserts {
     }
 
     private long upsert(BoundWrite.OnConflict conflict, Spool changes) {
-        RowChanges fromRows =
-                new RowChanges(context, write, conflict.condition(), conflict.assignments(), conflict.excluded());
+        RowChanges fromRows = fromRows(conflict);
         boolean onlyCopies = !fromRows.needsImage() && onlyCopies(conflict);
         try (Spool toRead = new Spool(context.services().spools());
                 SeenKeys keys = new SeenKeys(context.services().memory())) {

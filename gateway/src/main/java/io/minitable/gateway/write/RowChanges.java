@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
+import io.minitable.gateway.statement.Interpreter;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
@@ -38,6 +39,7 @@ final class RowChanges implements Sender.Revision {
     private final Scalar condition;
     private final List<BoundWrite.Assignment> assignments;
     private final List<Scalar.Variable> excluded;
+    private final List<Scalar.Variable> inputs;
     private final boolean needsImage;
 
     /** The columns that a change is made from. Its computed row holds them, the timestamp, and the assigned values. */
@@ -63,6 +65,8 @@ final class RowChanges implements Sender.Revision {
         this.condition = condition;
         this.assignments = assignments;
         this.excluded = excluded;
+        this.inputs = Stream.concat(write.target().columns().stream(), excluded.stream())
+                .toList();
         this.needsImage = !Returning.needsOnly(
                 write, assignments.stream().map(BoundWrite.Assignment::column).toList());
         this.keptColumns =
@@ -96,7 +100,13 @@ final class RowChanges implements Sender.Revision {
             return new Sender(context, context.source(write.table()), this, onWritten).sendAll(changes::takeBatch);
         };
         return first.size() == 1
-                ? context.services().keyLocks().inTurn(first.getFirst().key(), work)
+                ? context.services()
+                        .keyLocks()
+                        .inTurn(
+                                context.source(write.table()).id(),
+                                first.getFirst().key(),
+                                context.cancellation(),
+                                work)
                 : work.get();
     }
 
@@ -112,14 +122,41 @@ final class RowChanges implements Sender.Revision {
         return changes;
     }
 
+    /**
+     * Starts to read one row, if the gateway can compute its change by itself. The supplier waits for the row, and gives a
+     * change that applies only if the row is still the same. That is so even when the statement leaves the row alone.
+     */
+    Optional<Supplier<Change>> guess(Change wanted) {
+        Interpreter interpreter = new Interpreter(inputs);
+        if (!interpreter.supports(condition) || !interpreter.supportsAll(outputs)) {
+            return Optional.empty();
+        }
+        CompletableFuture<Optional<Row>> read = context.source(write.table()).get(wanted.key());
+        return Optional.of(() -> {
+            Optional<Row> stored = context.cancellation().await(read);
+            List<Change> changes = changesFor(List.of(wanted), List.of(stored));
+            long timestamp = stored.map(Row::commitTimestamp).orElse(0L);
+            return changes.isEmpty()
+                    ? Change.of(Mutation.Kind.CHECK, wanted.key(), ByteString.EMPTY, timestamp)
+                    : changes.getFirst();
+        });
+    }
+
     private List<Change> read(List<Change> wanted) {
+        List<CompletableFuture<Optional<Row>>> reads = wanted.stream()
+                .map(Change::key)
+                .distinct()
+                .map(context.source(write.table())::get)
+                .toList();
+        return changesFor(wanted, context.cancellation().await(Futures.all(reads)));
+    }
+
+    private List<Change> changesFor(List<Change> wanted, List<Optional<Row>> reads) {
         Map<Key, ByteString> proposed = new LinkedHashMap<>();
         wanted.forEach(change -> proposed.put(change.key(), change.proposed()));
         Set<Key> absent = new LinkedHashSet<>(proposed.keySet());
         List<@Nullable Object[]> rows = new ArrayList<>();
-        List<CompletableFuture<Optional<Row>>> reads =
-                absent.stream().map(context.source(write.table())::get).toList();
-        for (Optional<Row> read : context.cancellation().await(Futures.all(reads))) {
+        for (Optional<Row> read : reads) {
             read.ifPresent(stored -> {
                 absent.remove(stored.key());
                 widestRowBytes = Math.max(widestRowBytes, stored.value().size());
@@ -128,8 +165,6 @@ final class RowChanges implements Sender.Revision {
         }
         rowsPerRead =
                 Math.clamp(READ_BYTES / Math.max(1, widestRowBytes), 1, Math.min(4 * rowsPerRead, Spool.BATCH_ROWS));
-        List<Scalar.Variable> inputs = Stream.concat(write.target().columns().stream(), excluded.stream())
-                .toList();
         List<Change> changes = new ArrayList<>();
         for (@Nullable Object[] computed : Expressions.evaluate(context, write, inputs, rows, condition, outputs)) {
             Change change = change(computed);

@@ -5,6 +5,7 @@ import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.Mutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -119,7 +120,7 @@ final class Sender {
                 }
             } else if (!outcome.resultNow().applied()) {
                 missed.add(flight.changes().get(i));
-            } else {
+            } else if (flight.changes().get(i).write().kind() != Mutation.Kind.CHECK) {
                 context.markWritten();
 
                 done.add(flight.changes().get(i).committedAt(outcome.resultNow().commitTimestamp()));

@@ -46,7 +46,7 @@ public final class Writes {
         return new Plan(write.parameterTypes(), columns, () -> new Writes(context, write).run());
     }
 
-    /** The statement as one mutation, if it is one. Nothing is read or written. */
+    /** The statement as one mutation, if it is one. Nothing is written. */
     public static Optional<LoneWrite> asLoneWrite(
             Statement.Write statement, Parameters parameters, StatementContext context) {
         BoundWrite write = Binder.bindWrite(statement, context.namespace(), parameters);
@@ -55,22 +55,28 @@ public final class Writes {
 
     private Optional<LoneWrite> asLoneWrite() {
         requireAllowed();
-        Optional<Change> change = switch (write.action()) {
+        Optional<LoneChange> change = switch (write.action()) {
             case BoundWrite.Insert insert -> new Inserts(context, write, insert, returning::add).loneChange();
             case BoundWrite.Update update -> loneChange(update.condition(), update.assignments());
             case BoundWrite.Delete delete -> loneChange(delete.condition(), List.of());
         };
-        boolean failsOnMiss = write.action() instanceof BoundWrite.Insert insert && insert.onConflict() == null;
-        return change.map(
-                only -> new LoneWrite(context, context.source(write.table()), only, failsOnMiss, tagPrefix()));
+        return change.map(only -> new LoneWrite(context, context.source(write.table()), only, tagPrefix()));
     }
 
-    private Optional<Change> loneChange(Scalar condition, List<BoundWrite.Assignment> assignments) {
+    private Optional<LoneChange> loneChange(Scalar condition, List<BoundWrite.Assignment> assignments) {
         KeySelection picked = keysOf(condition);
-        return picked.isPoints() && picked.ranges().size() == 1
-                ? withoutReading(picked, assignments, new RowChanges(context, write, condition, assignments, List.of()))
-                        .map(change -> change.apply(picked.keys().getFirst()))
-                : Optional.empty();
+        if (!picked.isPoints() || picked.ranges().size() != 1) {
+            return Optional.empty();
+        }
+        Key key = picked.keys().getFirst();
+        RowChanges fromRows = new RowChanges(context, write, Scalars.and(picked.residual()), assignments, List.of());
+        return withoutReading(picked, assignments, fromRows)
+                .map(change -> LoneChange.known(change.apply(key), LoneChange.Miss.CHANGES_NO_ROW))
+                .or(() -> LoneChange.guessed(fromRows, toRead(key)));
+    }
+
+    private static Change toRead(Key key) {
+        return Change.of(Mutation.Kind.UPDATE, key, ByteString.EMPTY, 0);
     }
 
     private Result run() {
@@ -123,7 +129,7 @@ public final class Writes {
                 return send(changes, Sender.Revision.DROP);
             }
             try (Spool toRead = new Spool(context.services().spools())) {
-                picked.keys().forEach(key -> toRead.add(Change.of(Mutation.Kind.UPDATE, key, ByteString.EMPTY, 0)));
+                picked.keys().forEach(key -> toRead.add(toRead(key)));
                 return fromRows.readAndSend(toRead, changes, returning::add);
             }
         }

@@ -113,6 +113,12 @@ final class EntryWrites {
             Long result = earlier.isEmpty() ? null : earlier.get(mutation.getPosition());
             if (i > 0 && write.getOrder() == WriteRequest.Order.RISING_UNTIL_MISS && results.getLast() == 0) {
                 result = 0L;
+            } else if (result == null && mutation.getKind() == Mutation.Kind.CHECK) {
+                result = holds(
+                                mutation,
+                                current(mutation, keys.get(i), keys.get(i).hash()))
+                        ? timestamp
+                        : 0;
             } else if (result == null) {
                 timestamp += i > 0 && write.getOrder() != WriteRequest.Order.TOGETHER ? 1 : 0;
                 if (bytesAtTimestamp >= timestampBytes) {
@@ -143,7 +149,7 @@ final class EntryWrites {
     private @Nullable Change evaluate(Mutation mutation, Key key, long requestTimestamp) {
         long hash = key.hash();
         Draft pending = latest.get(key);
-        StoredRow before = pending != null ? rowOf(pending, key, hash) : stored.find(mutation, key, hash);
+        StoredRow before = current(mutation, key, hash);
         if (!holds(mutation, before)) {
             return null;
         }
@@ -153,7 +159,11 @@ final class EntryWrites {
         return new Change(key, hash, timestamp, before, Mutations.rowAfter(mutation, key, timestamp, before));
     }
 
-    private @Nullable StoredRow rowOf(Draft draft, Key key, long hash) {
+    private @Nullable StoredRow current(Mutation mutation, Key key, long hash) {
+        Draft draft = latest.get(key);
+        if (draft == null) {
+            return stored.find(mutation, key, hash);
+        }
         byte[] cells = draft.cells();
         if (cells == null) {
             return null;
@@ -175,6 +185,7 @@ final class EntryWrites {
         return switch (mutation.getKind()) {
             case PUT, UPSERT, ERASE -> true;
             case INSERT -> before == null;
+            case CHECK -> expected != 0 || before == null;
             case UPDATE, DELETE -> before != null;
             case UNRECOGNIZED -> throw new IllegalStateException("the log holds a mutation of an unknown kind");
         };
