@@ -45,6 +45,7 @@ final class Routes {
         private final TabletRoute tablet;
         private final KeyRange keys;
         private int target;
+        private int misses;
 
         private Route(TabletRoute tablet) {
             this.tablet = tablet;
@@ -58,6 +59,11 @@ final class Routes {
                     target = i;
                 }
             }
+        }
+
+        /** Epochs fall when the cluster goes back in time, so a route that keeps failing gives way whatever its epoch. */
+        private boolean givesWayTo(TabletRoute listed) {
+            return misses > 2 * tablet.getReplicasCount() && !(listed.getKeys().equals(tablet.getKeys()) && listed.getTabletId() == tablet.getTabletId() && listed.getReplicasList().equals(tablet.getReplicasList()));
         }
 
         TabletRoute tablet() {
@@ -123,6 +129,7 @@ final class Routes {
 
     /** Notes that the node did not serve the key, so that the next attempt goes somewhere better. */
     void missed(Route route, NodeRef node, Redirect redirect, MinitableException cause) {
+        route.misses++;
         if (route.target().equals(node) && (cause.is(SqlState.UNAVAILABLE) || cause.is(SqlState.OUTCOME_UNKNOWN))) {
             route.target = (route.target + 1) % route.tablet.getReplicasCount();
         }
@@ -165,7 +172,7 @@ final class Routes {
             routes.gaps(route.keys).forEach(gap -> routes.put(gap, route));
             for (KeyRangeMap.Part<Route> part : routes.within(route.keys)) {
                 TabletRoute known = part.value().tablet;
-                if (known.getEpoch() < tablet.getEpoch() || isAbandoned(known)) {
+                if (known.getEpoch() < tablet.getEpoch() || isAbandoned(known) || (!fromReplica && part.value().givesWayTo(tablet))) {
                     routes.put(part.range(), route);
                 } else if (fromReplica && known.getTabletId() == tablet.getTabletId()) {
                     part.value().prefer(tablet.getLeaderId());

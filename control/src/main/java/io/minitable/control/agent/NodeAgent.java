@@ -142,7 +142,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setClusterId(clusterId)
                 .setAskedAtMicros(askedAtMicros)
                 .setClockEpoch(clock.epoch())
-                .setClockReachedMicros(clock.lowerBoundMicros())
+                .setClockCeilingMicros(clock.ceilingMicros())
                 .setCatalogVersion(catalog.current().version())
                 .setRememberedVersion(catalog.remembered().getVersion())
                 .addAllSetAside(setAside)

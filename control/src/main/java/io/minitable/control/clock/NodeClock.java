@@ -77,6 +77,12 @@ public final class NodeClock implements ClusterClock {
                         .build());
     }
 
+    /** The highest time that this node may propose until it hears more; 0 without a clock. */
+    public long ceilingMicros() {
+        ClockEstimate known = estimate;
+        return known == null ? 0 : known.latest().getCeilingMicros();
+    }
+
     /** 0 without a clock. It takes no reading of an earlier one. */
     public long epoch() {
         ClockEstimate known = estimate;

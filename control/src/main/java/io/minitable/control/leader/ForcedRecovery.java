@@ -151,6 +151,16 @@ final class ForcedRecovery {
 
     private CompletableFuture<ControlCommand.ForceTablet.Builder> fromNothing(
             TabletDescriptor tablet, boolean acceptEmpty) {
+        for (TabletEntry other : term.directory().table(tablet.getTableId()).orElseThrow().tablets()) {
+            TabletDescriptor parent = tablets.status(other.getTablet().getTabletId()).report().getTablet();
+            if (tablets.hasGoneBack(other.getTablet())
+                    && Messages.range(parent.getKeys()).encloses(Messages.range(tablet.getKeys()))) {
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "the rows of tablet %d are in tablet %d, which has gone back to before their split"
+                                .formatted(tablet.getTabletId(), parent.getTabletId()),
+                        "Force that one instead.");
+            }
+        }
         if (!acceptEmpty) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "no server that is up has a replica of tablet %d, which was on %s"

@@ -159,7 +159,7 @@ public final class Leader {
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {
             return CompletableFuture.completedFuture(response.build());
         }
-        time.outrank(request.getClockEpoch(), request.getClockReachedMicros());
+        time.outrank(request.getClockEpoch(), request.getClockCeilingMicros());
         if (!term.state().catalog().accountsFor(request.getRememberedVersion())) {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setWantsReminder(true).build());

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.control.placement.Server.Liveness;
 import io.minitable.control.state.TableTablets;
 import io.minitable.protocol.AbandonReplicaRequest;
@@ -161,7 +162,7 @@ final class TableLifecycle {
                                     .build());
                 } else if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
                     deletion(node.getId(), replica)
-                            .ifPresent(request -> commands.send(node, TabletAdminMethods.DELETE_REPLICA, request));
+                            .ifPresent(request -> delete(node, request));
                 } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
                     commands.send(
                             node,
@@ -170,6 +171,26 @@ final class TableLifecycle {
                 }
             }
         }
+    }
+
+    /** A former member has the last copy if the tablet has gone back in time, so a present one has to show its own first. */
+    private void delete(NodeRef node, DeleteReplicaRequest request) {
+        if (request.getTableDropped()) {
+            commands.send(node, TabletAdminMethods.DELETE_REPLICA, request);
+            return;
+        }
+        TabletDescriptor current = request.getCurrent();
+        InspectReplicaRequest inspection =
+                InspectReplicaRequest.newBuilder().setTabletId(current.getTabletId()).build();
+        current.getVotersList().stream()
+                .filter(voter -> nodes.isUp(voter.getId()))
+                .filter(voter -> tablets.replica(voter.getId(), current.getTabletId())
+                        .filter(replica -> replica.getVersion() >= current.getVersion())
+                        .isPresent())
+                .findFirst()
+                .ifPresent(voter -> commands.ask(voter, TabletAdminMethods.INSPECT, inspection)
+                        .thenAccept(answer -> answer.filter(held -> held.getTablet().getVersion() >= current.getVersion())
+                                .ifPresent(_ -> commands.send(node, TabletAdminMethods.DELETE_REPLICA, request))));
     }
 
     /**

@@ -35,11 +35,16 @@ final class TabletStatus {
     private long reportedNanos;
     private long measuredSinceNanos;
     private OptionalLong hotSinceNanos = OptionalLong.empty();
+    private OptionalLong behindSinceNanos = OptionalLong.empty();
 
-    /** Takes the report unless it is a deposed leader's, and says which. */
+    /**
+     * Takes the report unless it is a deposed leader's, and says which. Versions and terms fall when a tablet goes back in
+     * time, so the last report outranks others only while its sender leads.
+     */
     boolean accept(long nodeId, TabletReport newer, long nowNanos) {
         long versionsAhead = newer.getTablet().getVersion() - report.getTablet().getVersion();
-        if (versionsAhead < 0 || (versionsAhead == 0 && newer.getTerm() < report.getTerm())) {
+        boolean outranked = versionsAhead < 0 || (versionsAhead == 0 && newer.getTerm() < report.getTerm());
+        if (outranked && reporterId != Tablet.NO_LEADER) {
             return false;
         }
         if (report.hasTablet()
@@ -54,6 +59,9 @@ final class TabletStatus {
         reportedNanos = nowNanos;
         if (nodeId != reporterId || newer.getTerm() != report.getTerm()) {
             nextCommand.clear();
+        }
+        if (versionsAhead != 0) {
+            behindSinceNanos = OptionalLong.empty();
         }
         reporterId = nodeId;
         report = newer;
@@ -84,6 +92,12 @@ final class TabletStatus {
         return report.hasTablet()
                 ? remembered * smoothedWritesPerSecond + (1 - remembered) * report.getWritesPerSecond()
                 : 0;
+    }
+
+    /** For how long its leader's report has been behind the directory whenever this was asked. */
+    Duration behindFor(boolean isBehind, long nowNanos) {
+        behindSinceNanos = isBehind ? OptionalLong.of(behindSinceNanos.orElse(nowNanos)) : OptionalLong.empty();
+        return Duration.ofNanos(nowNanos - behindSinceNanos.orElse(nowNanos));
     }
 
     /** For how long it has been hot whenever this was asked. */

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import java.time.Duration;
 import io.minitable.control.placement.Tablet;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.NodeRef;
@@ -23,6 +24,9 @@ import java.util.Set;
 /** Takes the tablet servers' reports: who leads each tablet and who holds what. New descriptors go to the directory. */
 final class TabletTracker {
     private static final int MAX_DESCRIPTORS_PER_COMMAND = 500;
+
+    /** A leader reports a split or a move within moments, so one that is behind for this long has not been through it. */
+    private static final Duration MAX_BEHIND = Duration.ofSeconds(3);
 
     private final Term term;
     private final NodeTracker nodes;
@@ -152,13 +156,29 @@ final class TabletTracker {
                 .map(inventory -> inventory.replicas().get(tabletId));
     }
 
-    /** The last leader to report, unless it or most voters are silent, or it has since said that it knows no leader. */
+    /** Whether its leader knows nothing of a split or a move that the directory has recorded. Only a force mends that. */
+    boolean hasGoneBack(TabletDescriptor tablet) {
+        TabletStatus status = status(tablet.getTabletId());
+        TabletDescriptor reported = status.report().getTablet();
+        boolean behind = nodes.isUp(status.reporterId())
+                && (reported.getVersion() < tablet.getVersion()
+                        || term.directory()
+                                .table(tablet.getTableId())
+                                .filter(table -> !table.coveredBy(reported).isEmpty())
+                                .isPresent());
+        return status.behindFor(behind, term.nowNanos()).compareTo(MAX_BEHIND) > 0;
+    }
+
+    /**
+     * The last leader to report, unless it or most voters are silent, it has since said that it knows no leader, or it
+     * {@link #hasGoneBack}.
+     */
     Optional<NodeRef> leader(TabletDescriptor tablet) {
         long nodeId = status(tablet.getTabletId()).reporterId();
         long votersUp = tablet.getVotersList().stream()
                 .filter(voter -> nodes.isUp(voter.getId()))
                 .count();
-        boolean leads = nodes.isUp(nodeId)
+        boolean leads = !hasGoneBack(tablet) && nodes.isUp(nodeId)
                 && votersUp > tablet.getVotersCount() / 2
                 && replica(nodeId, tablet.getTabletId())
                         .filter(replica -> replica.getCondition() == ReplicaCondition.REPLICA_HEALTHY)
@@ -171,6 +191,9 @@ final class TabletTracker {
     /** The members that are down or not caught up, each with the reason. */
     List<String> troubles(TabletDescriptor tablet) {
         List<String> troubles = new ArrayList<>();
+        if (hasGoneBack(tablet)) {
+            troubles.add("it has gone back in time, to before a split or a move, and has to be forced");
+        }
         for (NodeRef voter : tablet.getVotersList()) {
             Optional<TabletReplicaReport> replica = replica(voter.getId(), tablet.getTabletId());
             if (!nodes.isUp(voter.getId())) {

@@ -85,11 +85,11 @@ final class Timekeeper {
     }
 
     /** Moves past a node's clock that is of an epoch which the controllers have forgotten. A deposed leader fails to. */
-    void outrank(long epoch, long reachedMicros) {
+    void outrank(long epoch, long ceilingMicros) {
         if (epoch > timeline.epoch() && !leaping) {
             LOG.warn("A node has followed a later epoch of the clock, so the clock leaps past it");
             commit(timeline()
-                    .leapOver(Math.max(reachedMicros, nowMicros()), term.nowNanos())
+                    .leapOver(Math.max(ceilingMicros, nowMicros()), term.nowNanos())
                     .inEpochAfter(epoch));
         }
     }
