@@ -117,3 +117,30 @@ The lesson is that a fault of one seed in 30,000 passes a run of 10,000 most of 
 | `285adcf`, with [no life announced while blank](one-lost-disk.md#a-number-that-was-announced-and-not-used) | 100,000 | 0 | 2 |
 
 Both of the last follow a dropped table and a damaged log, and end like [the case that is not fixed](one-lost-disk.md#a-dropped-tablet-that-comes-back-not-fixed).
+
+## Disasters
+
+The simulator had stayed within what the system survives, so the losses in recovery were all found by hand. One seed in four now has a
+rollback of any set of nodes, damage to several disks, a force, or the return of a replaced server.
+
+| how to judge such a run | |
+| --- | --- |
+| Model which writes each disaster may lose. | Not built. It would repeat the replication rules, mistakes and all. |
+| Check only the state at the end. | Not built. A loss that nobody reported would pass. |
+| **Check every key as strictly as ever, unless a report covers it. Then start a new history from the source's rows.** | Chosen. The reports are the product's own, so a missing one fails the run. |
+
+The first 400 seeds had 100 with disasters, and 10 of those failed. What they and the next runs found:
+
+| seen as | cause | fix |
+| --- | --- | --- |
+| Writes hung, with every node healthy (4 of the 10). | A client kept routes of a higher epoch than the restored cluster's, and took no lower. | A route that keeps failing gives way to the controllers' word. |
+| Samples never became fresh, with every node healthy. | Restored controllers began a lower epoch of the clock, which running nodes ignored. | The leader leaps past a node's epoch. |
+| An age of 0 for an answer that was 22 ms old. | The samples' frontiers were ahead of the restored clock. | No watermark rises above the clock. |
+| An age 6 ms short, in one run of 1,500. | That leap went over the node's lower bound, from a heartbeat that had waited for a leader. | It goes over the node's ceiling. |
+| A tablet stayed degraded, and a force was refused (9 of 150). | It had gone back to before a move or a split. The controllers ignored its lower version, **deleted its real members as former ones**, and offered to replace its children with empty tablets. | A former member goes only after a present one has shown its copy. Such a tablet is unavailable, and can be forced. |
+
+Three failures were the harness's. Writes went on while the victims were being stopped, after the controllers, so nobody had witnessed them. A table was
+dropped before its loss could be noticed. And the network repeated requests of the lost history a minute after the restore, which no connection can.
+
+A planted bug that we gave up: a sample replica that saves no lineage was first caught by the 108th run with disasters. It needs a restart, a
+long change log and no force, all at once. `LostHistoryTest` stages it instead.

@@ -63,7 +63,10 @@ final class Routes {
 
         /** Epochs fall when the cluster goes back in time, so a route that keeps failing gives way whatever its epoch. */
         private boolean givesWayTo(TabletRoute listed) {
-            return misses > 2 * tablet.getReplicasCount() && !(listed.getKeys().equals(tablet.getKeys()) && listed.getTabletId() == tablet.getTabletId() && listed.getReplicasList().equals(tablet.getReplicasList()));
+            return misses > 2 * tablet.getReplicasCount()
+                    && !(listed.getKeys().equals(tablet.getKeys())
+                            && listed.getTabletId() == tablet.getTabletId()
+                            && listed.getReplicasList().equals(tablet.getReplicasList()));
         }
 
         TabletRoute tablet() {
@@ -172,7 +175,9 @@ final class Routes {
             routes.gaps(route.keys).forEach(gap -> routes.put(gap, route));
             for (KeyRangeMap.Part<Route> part : routes.within(route.keys)) {
                 TabletRoute known = part.value().tablet;
-                if (known.getEpoch() < tablet.getEpoch() || isAbandoned(known) || (!fromReplica && part.value().givesWayTo(tablet))) {
+                if (known.getEpoch() < tablet.getEpoch()
+                        || isAbandoned(known)
+                        || (!fromReplica && part.value().givesWayTo(tablet))) {
                     routes.put(part.range(), route);
                 } else if (fromReplica && known.getTabletId() == tablet.getTabletId()) {
                     part.value().prefer(tablet.getLeaderId());

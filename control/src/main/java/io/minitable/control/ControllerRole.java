@@ -17,6 +17,7 @@ import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -97,6 +98,11 @@ public final class ControllerRole implements Role {
                     .tag("state", state)
                     .register(meters);
         }
+    }
+
+    /** The value of {@code controller.force_recovery} that would force this controller, if it has a log. */
+    public Optional<String> forceToken() {
+        return group.forceToken();
     }
 
     @Override

@@ -251,6 +251,7 @@ final class ModelTablets {
             return TabletReplicaReport.newBuilder()
                     .setTabletId(group.tablet.getTabletId())
                     .setTableId(empty.contains(group.tablet.getTabletId()) ? 0 : group.tablet.getTableId())
+                    .setVersion(empty.contains(group.tablet.getTabletId()) ? 0 : group.tablet.getVersion())
                     .setCondition(
                             group.leaderId == 0
                                     ? ReplicaCondition.REPLICA_LEADERLESS

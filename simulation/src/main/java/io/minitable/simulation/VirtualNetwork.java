@@ -110,6 +110,11 @@ public final class VirtualNetwork {
         rememberedForEachMethod = forEachMethod;
     }
 
+    /** Makes sure that no request so far is ever repeated. */
+    public void forgetRequests() {
+        remembered.clear();
+    }
+
     /** Delivers about half of the remembered requests again, as the stalest of retries. */
     public void repeatOldRequests() {
         repeated = true;

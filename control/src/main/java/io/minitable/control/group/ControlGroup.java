@@ -90,6 +90,10 @@ public final class ControlGroup {
         var _ = host.create(GROUP_ID, store.create(GROUP_ID, founders));
     }
 
+    public Optional<String> forceToken() {
+        return replica().map(this::forceTokenOf);
+    }
+
     /** It names this node and its members' index, so a setting that is left in place, or given to all, forces once. */
     private String forceTokenOf(ReplicatedGroup<ControlResult> group) {
         return environment.self().getName() + "@" + group.members().getIndex();

@@ -151,8 +151,10 @@ final class ForcedRecovery {
 
     private CompletableFuture<ControlCommand.ForceTablet.Builder> fromNothing(
             TabletDescriptor tablet, boolean acceptEmpty) {
-        for (TabletEntry other : term.directory().table(tablet.getTableId()).orElseThrow().tablets()) {
-            TabletDescriptor parent = tablets.status(other.getTablet().getTabletId()).report().getTablet();
+        for (TabletEntry other :
+                term.directory().table(tablet.getTableId()).orElseThrow().tablets()) {
+            TabletDescriptor parent =
+                    tablets.status(other.getTablet().getTabletId()).report().getTablet();
             if (tablets.hasGoneBack(other.getTablet())
                     && Messages.range(parent.getKeys()).encloses(Messages.range(tablet.getKeys()))) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(

@@ -1,12 +1,12 @@
 package io.minitable.control.leader;
 
-import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.control.placement.Server.Liveness;
 import io.minitable.control.state.TableTablets;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
+import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaCondition;
 import io.minitable.protocol.SealTabletRequest;
@@ -161,8 +161,7 @@ final class TableLifecycle {
                                     .setOnlyIfEmpty(true)
                                     .build());
                 } else if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
-                    deletion(node.getId(), replica)
-                            .ifPresent(request -> delete(node, request));
+                    deletion(node.getId(), replica).ifPresent(request -> delete(node, request));
                 } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
                     commands.send(
                             node,
@@ -180,8 +179,9 @@ final class TableLifecycle {
             return;
         }
         TabletDescriptor current = request.getCurrent();
-        InspectReplicaRequest inspection =
-                InspectReplicaRequest.newBuilder().setTabletId(current.getTabletId()).build();
+        InspectReplicaRequest inspection = InspectReplicaRequest.newBuilder()
+                .setTabletId(current.getTabletId())
+                .build();
         current.getVotersList().stream()
                 .filter(voter -> nodes.isUp(voter.getId()))
                 .filter(voter -> tablets.replica(voter.getId(), current.getTabletId())
@@ -189,7 +189,8 @@ final class TableLifecycle {
                         .isPresent())
                 .findFirst()
                 .ifPresent(voter -> commands.ask(voter, TabletAdminMethods.INSPECT, inspection)
-                        .thenAccept(answer -> answer.filter(held -> held.getTablet().getVersion() >= current.getVersion())
+                        .thenAccept(answer -> answer.filter(
+                                        held -> held.getTablet().getVersion() >= current.getVersion())
                                 .ifPresent(_ -> commands.send(node, TabletAdminMethods.DELETE_REPLICA, request))));
     }
 

@@ -1,6 +1,5 @@
 package io.minitable.control.leader;
 
-import java.time.Duration;
 import io.minitable.control.placement.Tablet;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.NodeRef;
@@ -11,6 +10,7 @@ import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -178,7 +178,8 @@ final class TabletTracker {
         long votersUp = tablet.getVotersList().stream()
                 .filter(voter -> nodes.isUp(voter.getId()))
                 .count();
-        boolean leads = !hasGoneBack(tablet) && nodes.isUp(nodeId)
+        boolean leads = !hasGoneBack(tablet)
+                && nodes.isUp(nodeId)
                 && votersUp > tablet.getVotersCount() / 2
                 && replica(nodeId, tablet.getTabletId())
                         .filter(replica -> replica.getCondition() == ReplicaCondition.REPLICA_HEALTHY)

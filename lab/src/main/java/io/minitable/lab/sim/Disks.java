@@ -5,6 +5,7 @@ import io.minitable.control.agent.NodeMemory;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.sample.memory.MemoryShardStorage;
 import io.minitable.tablet.storage.MemoryStore;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -23,6 +24,20 @@ public record Disks(
                 new MemoryStore(),
                 new MemoryShardStorage(),
                 new TreeMap<>());
+    }
+
+    /** Corrupts the store of rows, or else one byte of one file of the log. */
+    void damage(boolean store, RandomGenerator random) {
+        List<String> files = log.list();
+        if (store) {
+            rows.corrupt();
+        } else if (!files.isEmpty()) {
+            String file = Faults.any(files, random);
+            int size = (int) log.size(file);
+            if (size > 0) {
+                log.corrupt(file, random.nextInt(size));
+            }
+        }
     }
 
     /** What would be left if the power failed now. This object goes on unchanged. */

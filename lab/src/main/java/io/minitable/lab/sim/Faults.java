@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -68,7 +68,11 @@ final class Faults {
         WIPE_DURING_A_MOVE,
         WIPE_BESIDE_AN_ABSENT_FOUNDER,
         KILL_ALL_AND_WIPE,
-        CORRUPT
+        CORRUPT;
+
+        boolean forgets() {
+            return compareTo(ROLL_BACK) >= 0;
+        }
     }
 
     /** A run uses only some kinds of fault, so that each meets the others often, and rare states last. */
@@ -80,13 +84,18 @@ final class Faults {
         this.instants = new WorstInstants(cluster);
         this.kinds = Stream.of(Kind.values())
                 .filter(kind -> kind == Kind.RESTART || cluster.world().random().nextInt(3) > 0)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         cluster.nodes().forEach(node -> backups.put(node.name(), node.backUp()));
         network.rememberRequests(24);
     }
 
     static <T> T any(List<T> choices, RandomGenerator random) {
         return choices.get(random.nextInt(choices.size()));
+    }
+
+    /** From now on no disk forgets anything, so that the witnesses of a disaster survive. */
+    void spareDisks() {
+        kinds.removeIf(Kind::forgets);
     }
 
     /** Causes one fault, and says which. Some take virtual time, to wait until they are allowed. */
@@ -190,16 +199,7 @@ final class Faults {
             return;
         }
         node.crash();
-        List<String> files = node.disks().log().list();
-        if (node.role() == NodeRole.TABLET && random.nextBoolean()) {
-            node.disks().rows().corrupt();
-        } else if (!files.isEmpty()) {
-            String file = any(files, random);
-            int size = (int) node.disks().log().size(file);
-            if (size > 0) {
-                node.disks().log().corrupt(file, random.nextInt(size));
-            }
-        }
+        node.disks().damage(node.role() == NodeRole.TABLET && random.nextBoolean(), random);
         node.revive();
     }
 
@@ -249,14 +249,9 @@ final class Faults {
     }
 
     /** Heals, and waits for a while in which every group is whole. */
-    private boolean recover() {
+    boolean recover() {
         cluster.heal();
-        boolean recovered = cluster.holdsWithin(
-                RECOVERY,
-                () -> IntStream.range(0, 5).allMatch(_ -> {
-                    world.runFor(Duration.ofMillis(300));
-                    return Simulation.isWhole(cluster);
-                }));
+        boolean recovered = cluster.holdsWithin(RECOVERY, () -> Simulation.staysWhole(cluster));
         if (recovered) {
             forgetting.clear();
             bereaved.clear();

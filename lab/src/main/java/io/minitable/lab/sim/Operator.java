@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 final class Operator {
     static final String TABLE = "docs";
 
-    private static final String SCRATCH_TABLE = "scratch";
+    static final String SCRATCH_TABLE = "scratch";
     private static final List<String> RATES = List.of("10%", "30%", "60%", "100%");
     private static final int MAX_TABLETS = 9;
 

@@ -11,6 +11,7 @@ import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.simulation.VirtualNetwork;
@@ -30,6 +31,7 @@ public final class SimulatedCluster {
     private static final Duration POLL = Duration.ofMillis(200);
 
     private final World world;
+    private final Map<String, String> values;
     private final Settings settings;
     private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
     private final SimulatedNode operator;
@@ -37,6 +39,7 @@ public final class SimulatedCluster {
     /** Starts the nodes. They have found each other once {@link #awaitHealthy} returns. */
     public SimulatedCluster(World world, Map<String, String> settings, int tabletServers, int sampleServers) {
         this.world = world;
+        this.values = Map.copyOf(settings);
         this.settings = new Settings(settings);
         CONTROLLERS.forEach(name -> add(name, NodeRole.CONTROLLER));
         IntStream.rangeClosed(1, tabletServers).forEach(number -> add("t" + number, NodeRole.TABLET));
@@ -78,6 +81,12 @@ public final class SimulatedCluster {
 
     public SampleClient samples() {
         return new SampleClient(operator.process(), operator.agent());
+    }
+
+    /** The newest catalog that the operator can get. It takes virtual time. */
+    public Catalog catalog() {
+        var _ = world.await(operator.agent().refreshCatalog().exceptionally(_ -> Catalog.EMPTY));
+        return operator.agent().catalog();
     }
 
     /** The tablets as the controllers list them, or none if they do not answer. It takes virtual time. */
@@ -140,11 +149,17 @@ public final class SimulatedCluster {
         return counts;
     }
 
+    Settings settingsWith(Map<String, String> more) {
+        Map<String, String> all = new TreeMap<>(values);
+        all.putAll(more);
+        return new Settings(all);
+    }
+
     Settings settings() {
         return settings;
     }
 
-    private String describe() {
+    String describe() {
         StringBuilder text = new StringBuilder("\n  unhealthy: ")
                 .append(nodes.values().stream()
                         .filter(node -> !node.isHealthy())

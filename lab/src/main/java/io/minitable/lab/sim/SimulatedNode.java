@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.search.Search;
 import io.minitable.control.ControllerRole;
 import io.minitable.control.agent.NodeAgent;
+import io.minitable.core.MinitableException;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.replication.disk.Bookmark;
@@ -18,9 +19,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node with one role, through all its lives. */
 public final class SimulatedNode {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
+
     private final SimulatedCluster cluster;
     private final NodeRole role;
     private final Map<String, Double> countsOfEarlierLives = new TreeMap<>();
@@ -28,6 +33,8 @@ public final class SimulatedNode {
     private Duration dateError = Duration.ZERO;
     private Life life;
     private boolean paused;
+    private boolean mayHalt;
+    private boolean halted;
 
     /** A copy of the disks, with the identity that they hold. */
     public record Backup(NodeRef identity, Disks disks) {}
@@ -38,6 +45,7 @@ public final class SimulatedNode {
         this.cluster = cluster;
         this.role = role;
         this.life = boot(role, cluster.world().start(name, cluster.settings()), disks);
+        process().onHalt(this::halt);
     }
 
     private static Life boot(NodeRole role, VirtualProcess process, Disks disks) {
@@ -85,6 +93,32 @@ public final class SimulatedNode {
         return (TabletRole) life.role();
     }
 
+    /** The present life of a controller. */
+    public ControllerRole controller() {
+        return (ControllerRole) life.role();
+    }
+
+    /** Allows the halts that refuse a second history. Any other fails the run. */
+    void allowHalts(boolean allowed) {
+        mayHalt = allowed;
+    }
+
+    /** Whether the present life has ended by itself. */
+    boolean hasHalted() {
+        return halted;
+    }
+
+    private void halt(String reason, Throwable cause) {
+        boolean explained = cause instanceof MinitableException || reason.startsWith("the consensus of group");
+        if (!mayHalt || !explained) {
+            cluster.world().fail(name() + " halted: " + reason, cause);
+        }
+        LOG.error("{} halted: {}", name(), reason, cause);
+        countsOfEarlierLives.merge("simulation.halts", 1.0, Double::sum);
+        halted = true;
+        disks = disks.afterPowerLoss(cluster.world().random());
+    }
+
     public boolean isRunning() {
         return process().isAlive() && !paused;
     }
@@ -125,6 +159,11 @@ public final class SimulatedNode {
         }
         paused = false;
         process().resume();
+    }
+
+    /** Starts a node that is down, with more settings for this one life. */
+    void reviveWith(Map<String, String> settings) {
+        begin(cluster.world().start(process().self(), cluster.settingsWith(settings)));
     }
 
     public void restart() {
@@ -176,6 +215,8 @@ public final class SimulatedNode {
     private void begin(VirtualProcess process) {
         countsOfEarlierLives.putAll(counts());
         process.setWallClockError(dateError);
+        process.onHalt(this::halt);
+        halted = false;
         life = boot(role, process, disks);
     }
 }

@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TabletListing;
 import io.minitable.simulation.World;
@@ -12,13 +13,25 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
-/** One seed: load under random faults and commands, then healing, a demand for progress, and the checks. */
+/**
+ * One seed: load under random faults and commands, then healing, a demand for progress, and the checks. One seed in
+ * four also has disasters, after which every answer has to be right, or its loss reported.
+ */
 public final class Simulation {
     private static final int STEPS = 40;
+    private static final int STEPS_AROUND_A_DISASTER = 8;
 
     private final World world;
+    private final RandomGenerator random;
     private final Consumer<String> trace;
+    private final SimulatedCluster cluster;
+    private final Workload workload;
+    private final Operator operator;
+    private final Duration loadInterval;
+    private final Map<String, Double> outcomes = new TreeMap<>();
+    private Faults faults;
 
     /**
      * What a run that passed did.
@@ -31,12 +44,36 @@ public final class Simulation {
 
     private Simulation(long seed, Consumer<String> trace) {
         this.world = new World(seed);
+        this.random = world.random();
         this.trace = trace;
+        Map<String, String> settings = settings(random);
+        note("settings " + settings);
+        this.cluster = new SimulatedCluster(world, settings, random.nextInt(4, 6), random.nextInt(2, 4));
+        checkState(
+                cluster.settings().unread().isEmpty(),
+                "no node reads %s",
+                cluster.settings().unread());
+        cluster.awaitHealthy();
+        this.workload = new Workload(cluster);
+        this.faults = new Faults(cluster);
+        this.operator = new Operator(cluster);
+        workload.createTable(Operator.TABLE, random.nextInt(1, 4), random.nextInt(1, 3), "30%");
+        this.loadInterval = Duration.ofMillis(random.nextInt(10, 60));
+    }
+
+    public static boolean hasDisasters(long seed) {
+        return Math.floorMod(seed, 4) == 3;
     }
 
     /** Runs a seed, telling {@code trace} of each step. Throws an {@link AssertionError} if the system breaks a promise. */
     public static Summary run(long seed, Consumer<String> trace) {
-        return new Simulation(seed, trace).run();
+        Simulation simulation = new Simulation(seed, trace);
+        if (hasDisasters(seed)) {
+            simulation.runDisasters();
+        } else {
+            simulation.runFaults();
+        }
+        return simulation.summary();
     }
 
     /** Why the seed fails, if it does. */
@@ -49,55 +86,137 @@ public final class Simulation {
         }
     }
 
-    private Summary run() {
-        RandomGenerator random = world.random();
-        Map<String, String> settings = settings(random);
-        note("settings " + settings);
-        SimulatedCluster cluster = new SimulatedCluster(world, settings, random.nextInt(4, 6), random.nextInt(2, 4));
-        checkState(
-                cluster.settings().unread().isEmpty(),
-                "no node reads %s",
-                cluster.settings().unread());
-        cluster.awaitHealthy();
-        Workload workload = new Workload(cluster);
-        Faults faults = new Faults(cluster);
-        Operator operator = new Operator(cluster);
-        workload.createTable(Operator.TABLE, random.nextInt(1, 4), random.nextInt(1, 3), "30%");
-        workload.start(Duration.ofMillis(random.nextInt(10, 60)));
-        for (int step = 0; step < STEPS; step++) {
+    private void runFaults() {
+        startLoad();
+        steps(STEPS);
+        settle();
+        workload.finish();
+        requireNoNewLoss(0);
+        if (cluster.nodes().stream()
+                .flatMap(node -> node.disks().samples().aside().stream())
+                .anyMatch(aside -> aside.defect() == Defect.LOST_HISTORY)) {
+            throw new AssertionError("a sample was set aside, though nothing was lost");
+        }
+    }
+
+    private void runDisasters() {
+        for (int left = random.nextInt(1, 3); left > 0; left--) {
+            startLoad();
+            steps(STEPS_AROUND_A_DISASTER);
+            if (!faults.recover()) {
+                settle();
+            }
+            if (!runDisaster()) {
+                return;
+            }
+            workload.startOver();
+            faults = new Faults(cluster);
+        }
+        workload.finish();
+    }
+
+    /** Says whether the cluster has become whole again. */
+    private boolean runDisaster() {
+        int lossesBefore = cluster.lostWrites().size();
+        Rescuer rescuer = new Rescuer(cluster, this::note);
+        Disasters.Kind kind = new Disasters(this, cluster, rescuer).strike();
+        faults.spareDisks();
+        steps(random.nextInt(STEPS_AROUND_A_DISASTER));
+        endFaults();
+        boolean whole = rescuer.rescue();
+        if (!whole && kind.isRemedy()) {
+            throw new AssertionError("the cluster did not become whole after " + kind + cluster.describe());
+        }
+        if (whole) {
+            settle();
+            workload.readEverything();
+            rescuer.accountForTables();
+        }
+        rescuer.noteLosses();
+        workload.check(rescuer.excuses());
+        if (!rescuer.sourceMayGoBack()) {
+            requireNoNewLoss(lossesBefore);
+        }
+        String outcome = !whole ? "refused" : rescuer.excuses().coversAnyKey() ? "reported" : "right";
+        note(kind + " ends " + outcome);
+        outcomes.merge("simulation.disasters " + kind + " " + outcome, 1.0, Double::sum);
+        return whole;
+    }
+
+    void steps(int count) {
+        for (int step = 0; step < count; step++) {
             int choice = random.nextInt(10);
             if (choice < 2) {
                 cluster.heal();
             }
-            note(choice < 2 ? "heal" : choice < 6 ? operator.act() : faults.strike());
-            world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 50 : 2500)));
+            take(choice < 2 ? "heal" : choice < 6 ? operator.act() : faults.strike());
         }
+    }
+
+    void command() {
+        take(operator.act());
+    }
+
+    private void take(String step) {
+        note(step);
+        world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 50 : 2500)));
+    }
+
+    /** Ends all faults and commands, and demands a whole cluster. */
+    void settle() {
+        endFaults();
+        operator.undrainAll();
+        cluster.await("every group to be whole", () -> isWhole(cluster));
+    }
+
+    private void endFaults() {
         note("heal for good");
         cluster.heal();
         operator.giveUp();
         // Messages that were late, and commands that were under way, still arrive.
         world.runFor(Duration.ofSeconds(8));
-        operator.undrainAll();
-        cluster.await("every group to be whole", () -> isWhole(cluster));
-        workload.finish();
+    }
+
+    void stopLoad() {
+        workload.stop();
+    }
+
+    void startLoad() {
+        workload.start(loadInterval);
+    }
+
+    void checkSoFar() {
+        workload.check(new Excuses());
+    }
+
+    private void requireNoNewLoss(int lossesBefore) {
+        if (cluster.lostWrites().size() > lossesBefore) {
+            throw new AssertionError("a loss was reported, though nothing was lost: " + cluster.lostWrites());
+        }
+    }
+
+    private Summary summary() {
         Map<String, Double> counts = cluster.counts();
         for (String alarm : List.of("minitable.sample.audit.mismatches", "minitable.sample.store.failures")) {
             if (counts.getOrDefault(alarm, 0.0) > 0) {
                 throw new AssertionError("the samples repaired themselves, though nothing had harmed them: " + alarm);
             }
         }
-        if (!cluster.lostWrites().isEmpty()
-                || cluster.nodes().stream()
-                        .flatMap(node -> node.disks().samples().aside().stream())
-                        .anyMatch(aside -> aside.defect() == Defect.LOST_HISTORY)) {
-            throw new AssertionError("a loss was reported, though nothing was lost: " + cluster.lostWrites());
-        }
+        counts.putAll(outcomes);
         return new Summary(
                 world.eventsScheduled(),
                 Duration.ofNanos(world.nowNanos()),
                 workload.history().acknowledgedWrites(),
                 workload.history().sampleReadCount(),
                 counts);
+    }
+
+    /** Whether the cluster {@link #isWhole} for a while. */
+    static boolean staysWhole(SimulatedCluster cluster) {
+        return IntStream.range(0, 5).allMatch(_ -> {
+            cluster.world().runFor(Duration.ofMillis(300));
+            return isWhole(cluster);
+        });
     }
 
     /** Whether every node is healthy, and every tablet has all its replicas and is not moving. It takes virtual time. */
@@ -138,7 +257,7 @@ public final class Simulation {
         return settings;
     }
 
-    private void note(String step) {
+    void note(String step) {
         trace.accept("%8.3f %s".formatted(world.nowNanos() / 1e9, step));
     }
 }

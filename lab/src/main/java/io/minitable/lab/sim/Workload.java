@@ -10,6 +10,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.lab.sim.history.Excuses;
 import io.minitable.lab.sim.history.History;
 import io.minitable.lab.sim.history.Version;
 import io.minitable.protocol.NodeRole;
@@ -86,7 +87,7 @@ public final class Workload {
     public void finish() {
         stop();
         awaitIdle();
-        for (Catalog.Table table : catalog().tables()) {
+        for (Catalog.Table table : cluster.catalog().tables()) {
             Writers writers = clients.getFirst().writers();
             keys().forEach(key -> writers.get(table, key));
             awaitIdle();
@@ -98,10 +99,25 @@ public final class Workload {
             }
             awaitFresh(table.name());
         }
+        check(new Excuses());
+    }
+
+    /** Checks the history so far. */
+    public void check(Excuses excuses) {
         if (world.network().hasRepeated()) {
             history.doubtRefusals();
         }
-        history.check();
+        history.check(excuses);
+    }
+
+    /** Stops the load, waits for its end, and reads every key of every table. */
+    public void readEverything() {
+        stop();
+        awaitIdle();
+        for (Catalog.Table table : cluster.catalog().tables()) {
+            keys().forEach(key -> clients.getFirst().writers().get(table, key));
+            awaitIdle();
+        }
     }
 
     /**
@@ -112,20 +128,18 @@ public final class Workload {
         stop();
         awaitIdle();
         world.runFor(LONGEST_SAMPLE_READ);
+        world.network().forgetRequests();
         history.clear();
-        Catalog catalog = catalog();
-        for (Catalog.Table table : catalog.tables()) {
-            keys().forEach(key -> clients.getFirst().writers().get(table, key));
-            awaitIdle();
-        }
+        readEverything();
         history.inheritRowsRead();
-        catalog.tables().forEach(table -> awaitFresh(table.name()));
+        cluster.catalog().tables().forEach(table -> awaitFresh(table.name()));
     }
 
     /** Waits until all the table's samples are ready, show every acknowledged write, and answer on every replica. */
     public void awaitFresh(String tableName) {
         long timestamp = history.latestTimestamp();
-        cluster.await("fresh samples of " + tableName, () -> isFresh(catalog().requireTable(tableName), timestamp));
+        cluster.await(
+                "fresh samples of " + tableName, () -> isFresh(cluster.catalog().requireTable(tableName), timestamp));
     }
 
     private boolean isFresh(Catalog.Table table, long timestamp) {
@@ -144,11 +158,6 @@ public final class Workload {
                     return fresh ? analyst.read(table, largest, watermark) : CompletableFuture.completedFuture(false);
                 })
                 .exceptionally(_ -> false));
-    }
-
-    private Catalog catalog() {
-        var _ = world.await(cluster.operator().agent().refreshCatalog().exceptionally(_ -> Catalog.EMPTY));
-        return cluster.operator().agent().catalog();
     }
 
     private void awaitIdle() {

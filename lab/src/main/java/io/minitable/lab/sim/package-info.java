@@ -3,7 +3,8 @@
  * production classes; only RocksDB, DuckDB, SQL and the sockets are left out.
  *
  * <p>A seed decides everything, so a run replays exactly. A run is load under random faults, then healing and a demand
- * for progress, then a check of all that the clients saw.
+ * for progress, then a check of all that the clients saw. Some runs also have disasters, which may lose writes, but
+ * only with a report.
  */
 @NullMarked
 package io.minitable.lab.sim;

@@ -2,15 +2,19 @@ package io.minitable.lab.sim;
 
 import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
+import io.minitable.protocol.TabletListing;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.sample.memory.MemoryShardStorage.Aside;
 import java.util.ArrayList;
@@ -21,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All the tablet servers come back from copies of their disks, which lack a write that was acknowledged. */
+/** All the nodes of a role come back from copies of their disks, which lack a write that was acknowledged. */
 class LostHistoryTest {
     private static final long KEY = 40;
 
@@ -115,7 +119,7 @@ class LostHistoryTest {
     }
 
     @Test
-    void aSplitThatIsUndoneIsFoundOut() {
+    void aSplitThatIsUndoneIsFoundOutAndTheParentIsForcedWithAllItsRows() {
         backUp();
         scene.split(KEY);
         writeWhatWillBeLost();
@@ -123,6 +127,66 @@ class LostHistoryTest {
         restore();
 
         awaitReport("s1", "s2", "the controllers");
+        scene.cluster.await(
+                "the parent's state", () -> tablet(KEY - 1).getDetail().contains("gone back in time"));
+        assertThatThrownBy(() -> force(KEY, true)).hasMessageContaining("before their split");
+        force(KEY - 1, false);
+        assertEveryKeyHasARow();
+    }
+
+    @Test
+    void aMoveThatIsUndoneCostsNoReplica() {
+        backUp();
+        List<String> members = SampleScene.names(tablet(KEY).getRoute().getReplicasList());
+        scene.moveOffLeader(KEY);
+        writeWhatWillBeLost();
+
+        restore();
+
+        scene.cluster.await("the tablet's state", () -> tablet(KEY).getDetail().contains("gone back in time"));
+        scene.runSeconds(5);
+        long tableId = scene.table().id();
+        assertThat(members)
+                .allSatisfy(name -> assertThat(scene.cluster
+                                .node(name)
+                                .tabletServer()
+                                .tablets()
+                                .find(tableId, Key.of(KEY)))
+                        .isNotNull());
+        force(KEY, false);
+        assertEveryKeyHasARow();
+    }
+
+    @Test
+    void aClientFindsATabletAgainAfterItsSplitWasUndoneEverywhere() {
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        scene.split(KEY);
+        writeWhatWillBeLost();
+
+        restore();
+
+        assertThat(scene.put(KEY)).isGreaterThan(lostWrite);
+        assertReportedAndRebuilt("s1", "s2");
+    }
+
+    @Test
+    void controllersThatWentBackGiveOutNoWatermarkAheadOfTheirClock() {
+        backUp(NodeRole.CONTROLLER);
+        for (int restart = 0; restart < 5; restart++) {
+            backups.keySet().forEach(SimulatedNode::restart);
+            scene.cluster.awaitHealthy();
+            scene.put(KEY);
+            scene.workload.awaitFresh(TABLE);
+        }
+        long ahead = scene.watermark();
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::pause);
+        scene.network.hold(packet -> packet.method().equals(ControlMethods.HEARTBEAT)
+                && !SimulatedCluster.CONTROLLERS.contains(packet.from()));
+
+        restore();
+        scene.runSeconds(4);
+
+        assertThat(scene.watermark()).isLessThan(ahead);
     }
 
     @Test
@@ -157,8 +221,38 @@ class LostHistoryTest {
     }
 
     private void backUp() {
+        backUp(NodeRole.TABLET);
+    }
+
+    private void backUp(NodeRole... roles) {
         scene.runSeconds(1);
-        scene.cluster.nodes(NodeRole.TABLET).forEach(node -> backups.put(node, node.backUp()));
+        for (NodeRole role : roles) {
+            scene.cluster.nodes(role).forEach(node -> backups.put(node, node.backUp()));
+        }
+    }
+
+    private TabletListing tablet(long key) {
+        return scene.cluster.tablets().stream()
+                .filter(tablet -> Messages.range(tablet.getRoute().getKeys()).contains(Key.of(key)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void force(long key, boolean acceptEmpty) {
+        scene.world.await(
+                scene.cluster.control().forceTablet(tablet(key).getRoute().getTabletId(), acceptEmpty));
+    }
+
+    private void assertEveryKeyHasARow() {
+        scene.cluster.await("whole tablets", () -> Simulation.isWhole(scene.cluster));
+        scene.workload.startOver();
+        long tableId = scene.table().id();
+        scene.workload.check(new Excuses());
+        assertThat(Workload.keys())
+                .allSatisfy(key -> assertThat(
+                                scene.workload.history().key(tableId, key).latestTimestamp())
+                        .isPositive());
+        scene.finish();
     }
 
     private void writeWhatWillBeLost() {

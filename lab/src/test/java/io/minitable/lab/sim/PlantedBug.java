@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
 
 /** A bug, as a change to the text of one production class. Spaces and line breaks in that text do not matter. */
@@ -37,16 +38,41 @@ enum PlantedBug {
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
-            "private boolean mayJoin() { if (!log.isBlank()) return true;");
+            "private boolean mayJoin() { if (!log.isBlank()) return true;"),
+    A_SPLITS_CHILD_FORGETTING_ITS_LINEAGE(
+            "tablet.state.Tablet",
+            ".setTabletId(split.getChildId())",
+            ".setTabletId(split.getChildId()).clearBranches()"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    THE_CONTROLLERS_WITNESSING_NOTHING(
+            Runs.DISASTERS, "control.keeper.HistoryKeeper", "!tablet.getWritten() && !witness.knows(keys)", "true"),
+    EVERY_LEADER_ON_ONE_BRANCH(Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1");
 
+    /** The seeds that can show a bug. */
+    enum Runs {
+        ORDINARY,
+        DISASTERS
+    }
+
+    private final Runs runs;
     private final String className;
     private final String right;
     private final String wrong;
 
     PlantedBug(String className, String right, String wrong) {
+        this(Runs.ORDINARY, className, right, wrong);
+    }
+
+    PlantedBug(Runs runs, String className, String right, String wrong) {
+        this.runs = runs;
         this.className = className;
         this.right = right;
         this.wrong = wrong;
+    }
+
+    LongStream seeds() {
+        return LongStream.iterate(0, seed -> seed + 1)
+                .filter(seed -> Simulation.hasDisasters(seed) == (runs == Runs.DISASTERS));
     }
 
     /** Compiles a patched copy into the folder, and gives the whole system anew with that class in place of its own. */

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,10 +21,11 @@ class PlantedBugTest {
     void someSeedCatches(PlantedBug bug, @TempDir Path folder) throws IOException, ReflectiveOperationException {
         try (URLClassLoader system = bug.plant(folder)) {
             Method failure = system.loadClass(Simulation.class.getName()).getMethod("failure", long.class);
-            Optional<String> caught = LongStream.range(0, SEEDS)
+            Optional<String> caught = Arrays.stream(bug.seeds().limit(SEEDS).toArray())
+                    .parallel()
                     .mapToObj(seed -> caughtBy(failure, seed))
                     .flatMap(Optional::stream)
-                    .findFirst();
+                    .findAny();
             assertThat(caught).isPresent();
             System.out.println(bug + ": " + caught.orElseThrow());
         }

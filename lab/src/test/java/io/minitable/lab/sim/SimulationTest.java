@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixed seeds. {@code bin/minitable simulate} runs others, and replays one with its steps. */
 class SimulationTest {
-    private static final int SEEDS = 200;
+    /** Two hundred of them have no disaster. */
+    private static final int SEEDS = 266;
 
     @Test
     void everySeedKeepsThePromisesAndTheRareBranchesAreReached() {
@@ -30,7 +31,14 @@ class SimulationTest {
                         "minitable.sample.gaps",
                         "minitable.sample.skipped.changes",
                         "minitable.sample.snapshot.rows",
-                        "minitable.sample.audit.rows"))
+                        "minitable.sample.audit.rows",
+                        "minitable.sample.lost.histories",
+                        "simulation.disasters roll_back right",
+                        "simulation.disasters roll_back reported",
+                        "simulation.disasters return_of_the_replaced right",
+                        "simulation.disasters damage right",
+                        "simulation.disasters force_tablets reported",
+                        "simulation.disasters force_controllers right"))
                 .allSatisfy(counter ->
                         assertThat(campaign.counts().get(counter)).as(counter).isPositive());
     }

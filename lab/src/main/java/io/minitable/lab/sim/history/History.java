@@ -22,6 +22,8 @@ public final class History {
     private final List<Attempt> acknowledged = new ArrayList<>();
     private long attempts;
     private long writers;
+    private long clearedWrites;
+    private long clearedSampleReads;
 
     public History(LongSupplier nowNanos) {
         this.nowNanos = nowNanos;
@@ -69,11 +71,11 @@ public final class History {
     }
 
     public long acknowledgedWrites() {
-        return acknowledged.size();
+        return clearedWrites + acknowledged.size();
     }
 
     public long sampleReadCount() {
-        return sampleReads.size();
+        return clearedSampleReads + sampleReads.size();
     }
 
     public long latestTimestamp() {
@@ -110,8 +112,10 @@ public final class History {
                                 .forEach(attempt -> attempt.outcome = Attempt.Outcome.UNKNOWN)));
     }
 
-    /** Forgets all that was seen. No operation may be under way. */
+    /** Forgets all that was seen, but for the counts. No operation may be under way. */
     public void clear() {
+        clearedWrites = acknowledgedWrites();
+        clearedSampleReads = sampleReadCount();
         tables.clear();
         watermarks.clear();
         sampleReads.clear();
@@ -123,18 +127,21 @@ public final class History {
         tables.values().forEach(keys -> keys.values().forEach(KeyHistory::inheritRowRead));
     }
 
-    /** Throws the first {@link BrokenPromise}. Call it once, at the end. */
-    public void check() {
+    /** Throws the first {@link BrokenPromise}. */
+    public void check(Excuses excuses) {
         for (SampleRead read : sampleReads) {
-            read.rows()
-                    .forEach((key, versions) -> versions.forEach(
-                            version -> key(read.tableId(), key).witness(version, read.answeredNanos())));
+            read.rows().forEach((key, versions) -> {
+                if (!excuses.covers(read.tableId(), key)) {
+                    versions.forEach(version -> key(read.tableId(), key).witness(version, read.answeredNanos()));
+                }
+            });
         }
-        tables.values()
-                .forEach(keys -> keys.values()
-                        .forEach(key -> key.reads.forEach(read ->
-                                key.witness(read.version(), read.interval().answeredNanos()))));
-        tables.forEach((tableId, keys) -> {
+        tables.forEach((tableId, all) -> {
+            Map<Key, KeyHistory> keys = new TreeMap<>(all);
+            keys.keySet().removeIf(key -> excuses.covers(tableId, key));
+            keys.values()
+                    .forEach(key -> key.reads.forEach(
+                            read -> key.witness(read.version(), read.interval().answeredNanos())));
             keys.values().forEach(LinearizableKeys::check);
             keys.values().forEach(GivenOrder::check);
             ExactSamples.check(
@@ -144,7 +151,9 @@ public final class History {
                             .toList());
             HonestAges.check(keys.values(), watermarks.getOrDefault(tableId, List.of()));
         });
-        watermarks.values().forEach(RisingWatermarks::check);
+        if (!excuses.coversFallingWatermarks()) {
+            watermarks.values().forEach(RisingWatermarks::check);
+        }
     }
 
     private NavigableMap<Key, KeyHistory> table(long tableId) {
