@@ -44,4 +44,15 @@ public final class Sql {
     static String escapeBytes(byte[] value) {
         return BYTE_ESCAPES.formatHex(value);
     }
+
+    /** The characters of a statement that are outside text constants. What it costs to plan grows with them. */
+    public static int codeLength(String sql) {
+        int length = 0;
+        boolean inText = false;
+        for (int i = 0; i < sql.length(); i++) {
+            inText ^= sql.charAt(i) == '\'';
+            length += inText || sql.charAt(i) == '\'' ? 0 : 1;
+        }
+        return length;
+    }
 }

@@ -15,7 +15,8 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fetch.Feed;
-import io.minitable.sql.fetch.Rounds;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.gather.Rounds;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
@@ -45,19 +46,15 @@ final class LoneGateway implements Namespace, AutoCloseable {
 
     Plan plan(String sql) {
         BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), this, Parameters.NONE);
-        return Plan.of(
-                PushFiltersDown.apply(query.relation()),
-                query.variables(),
-                _ -> new Origin.Sample(Rate.WHOLE),
-                (_, _) -> true);
+        return Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
     }
 
     /** Asks the shard, in as many rounds as the plan takes. */
     static RowBatch fetch(Plan plan, Function<PartialQuery, RowBatch> shard) {
-        try (Feed feed = Rounds.fetch(
-                (Read.Partial) plan.reads().getFirst(),
+        var rounds = new Rounds(
                 Rounds.DEFAULT_FEW_ROWS,
-                round -> Feed.of(new Feed.Chunk.Encoded(shard.apply(round.query()))))) {
+                round -> Feed.of(new Feed.Chunk.Encoded(shard.apply(Fragments.encode(round.fragment())))));
+        try (Feed feed = rounds.fetch((Read.Partial) plan.reads().getFirst(), Long.MAX_VALUE)) {
             return ((Feed.Chunk.Encoded) Objects.requireNonNull(feed.next())).batch();
         }
     }

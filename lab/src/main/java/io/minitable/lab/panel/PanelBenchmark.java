@@ -8,7 +8,14 @@ import io.minitable.core.SqlState;
 import io.minitable.engine.Folders;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.RowBatch;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.plan.Plan;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,8 +140,11 @@ public final class PanelBenchmark implements Callable<Integer> {
 
     /** The same query in a shape that a shard has not seen. */
     private static PartialQuery disguised(PartialQuery query, long now) {
-        String filter = query.getFilter().isEmpty() ? "true" : query.getFilter();
-        return query.toBuilder().setFilter(filter + " AND " + now + " > 0").build();
+        Scalar always = Scalars.call(">", Columns.COMMIT_TIMESTAMP, new Constant(-now, SqlType.BIGINT));
+        var condition = new Fragment(List.of(always), List.of(), List.of(), false, List.of(), List.of(), null);
+        return query.toBuilder()
+                .addAllFilter(Fragments.encode(condition).getFilterList())
+                .build();
     }
 
     private static void check(Panel panel, List<String> scanned, List<String> other) {

@@ -9,9 +9,7 @@ import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
-import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.QueryMethods;
-import io.minitable.sample.refresh.KeptResults;
 import io.minitable.sample.replica.ReadGate;
 import io.minitable.sample.store.DuckDbStorage;
 import java.time.Duration;
@@ -19,37 +17,24 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves the partial queries that gateways send to a sample server. */
 public final class QueryService {
-    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
-
     /** A slot stands empty while the loop hands it on, and idle while its query waits for a result that another has. */
     private static final int SPARE_SLOTS = 2;
 
     private final Environment environment;
     private final ReadGate gate;
-    private final DuckDbStorage storage;
     private final QueryHost<EngineSession> host;
-    private final boolean reuse;
-    private final KeptResults kept;
-    private final Worker sweeper;
     private final Counter refreshes;
     private final Counter scans;
 
     private QueryService(Environment environment, ReadGate gate, DuckDbStorage storage) {
         this.environment = environment;
         this.gate = gate;
-        this.storage = storage;
         this.host = new QueryHost<>(
                 environment,
                 "sample",
                 QueryMethods.SAMPLE_PAGING,
                 storage.threads() + SPARE_SLOTS,
                 storage.engine()::session);
-        this.reuse = environment.settings().flag("sample.reuse", true);
-        this.kept = new KeptResults(
-                environment.settings().orZero().bytes("sample.reuse_memory", storage.memoryBytes() / 4),
-                ShardQuery.HEAVY_ROWS,
-                environment.meters());
-        this.sweeper = environment.newWorker("sample-sweep", 1);
         this.refreshes = answeredBy("refresh");
         this.scans = answeredBy("scan");
     }
@@ -65,7 +50,6 @@ public final class QueryService {
     public static void start(Environment environment, ReadGate gate, DuckDbStorage storage) {
         var service = new QueryService(environment, gate, storage);
         environment.rpc().serve(QueryMethods.SAMPLE_QUERY, service::query);
-        service.sweepLater();
     }
 
     private CompletableFuture<QueryPage> query(SampleQueryRequest request) {
@@ -89,20 +73,6 @@ public final class QueryService {
                         request.getQuery(),
                         read,
                         pin,
-                        reuse && !request.getNoReuse() ? kept : null,
                         reason -> environment.loop().execute(() -> host.stop(request.getQueryId(), reason))));
-    }
-
-    /** What a sweep fails to drop, the next one drops. The storage watches the engine's health. */
-    private void sweepLater() {
-        environment
-                .loop()
-                .schedule(SWEEP_INTERVAL, () -> sweeper.run(this::sweep).whenComplete((_, _) -> sweepLater()));
-    }
-
-    private void sweep() {
-        try (EngineSession session = storage.engine().session()) {
-            kept.sweep(session);
-        }
     }
 }

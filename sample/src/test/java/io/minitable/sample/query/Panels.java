@@ -2,143 +2,107 @@ package io.minitable.sample.query;
 
 import static io.minitable.sample.query.SourceModel.SECOND;
 
-import io.minitable.engine.RowBatches;
-import io.minitable.protocol.Leaders;
-import io.minitable.protocol.PartialAggregate;
-import io.minitable.protocol.PartialAggregate.Function;
+import io.minitable.core.Micros;
+import io.minitable.core.Rate;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.PartialQuery;
-import io.minitable.protocol.TimeWindow;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.bind.Routine;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.parse.Parser;
+import io.minitable.sql.plan.Origin;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.syntax.Name;
+import io.minitable.sql.tree.Table;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
-import java.util.stream.Stream;
 
 /** Partial queries over the table of {@link SourceModel}. */
 final class Panels {
-    static final PartialQuery LISTING = PartialQuery.newBuilder()
-            .addAllOutputs(List.of("c0", "c1", "c2", "c3", "c4", "c5", "_commit_ts"))
-            .build();
-    static final PartialQuery TOTALS_BY_LANGUAGE = grouped("c0")
-            .addAggregates(aggregate(Function.COUNT, ""))
-            .addAggregates(aggregate(Function.COUNT, "c2"))
-            .addAggregates(aggregate(Function.SUM, "c2").setFilter("c2 > 900"))
-            .addAggregates(aggregate(Function.SUM, "c5"))
-            .build();
-    static final int COUNT = 18;
+    private static final String TOTALS =
+            "count(*), count(bytes), sum(bytes) FILTER (WHERE bytes > 900), sum(price) FROM t";
+
+    /** {@code $from} and {@code $to} are times, {@code $micros} a commit timestamp, and {@code $last} a number column. */
+    private static final List<String> SQL = List.of(
+            "SELECT language, url, bytes, fetched, score, price, _commit_ts FROM t",
+            "SELECT language, " + TOTALS + " GROUP BY 1",
+            "SELECT language, " + TOTALS + " WHERE fetched >= $from GROUP BY 1",
+            "SELECT date_trunc('minute', fetched), " + TOTALS + " WHERE fetched BETWEEN $from AND $to GROUP BY 1",
+            "SELECT count(*), sum($last) FROM t WHERE language = 'l1' AND bytes < 100 AND _commit_ts < $micros",
+            "SELECT language, min(bytes), max(url) FILTER (WHERE price > 0) FROM t WHERE fetched < $to GROUP BY 1",
+            "SELECT language, sum(score) FROM t GROUP BY 1",
+            // These two fail exactly when a row in scope has no bytes.
+            "SELECT count(*) FROM t WHERE (CASE WHEN bytes = 0 THEN 'none' ELSE '1' END)::int = 1",
+            "SELECT bytes % 10, sum(1000 / bytes) FROM t WHERE fetched < $to GROUP BY 1 ORDER BY 1 LIMIT 4",
+            "SELECT max(_commit_ts) FROM t",
+            "SELECT language, bytes % 20, max(_commit_ts), sum(price::float8 + 200), " + TOTALS + " GROUP BY 1, 2",
+            "SELECT DISTINCT language, bytes > 500 FROM t",
+            "SELECT url, bytes FROM t WHERE fetched >= $from ORDER BY bytes DESC, url LIMIT 7",
+            "SELECT DISTINCT ON (language) language, url FROM t ORDER BY language, price, url",
+            "SELECT part, count(*) FROM t, unnest(string_to_array(url, '1')) part GROUP BY 1",
+            "SELECT language, sum(score) FILTER (WHERE score < 1e16) FROM t WHERE language = 'l1' OR bytes > 300 GROUP BY 1");
+
+    static final int COUNT = SQL.size();
+    static final PartialQuery LISTING = of(SQL.getFirst());
 
     private Panels() {}
-
-    static PartialQuery.Builder grouped(String... groups) {
-        return PartialQuery.newBuilder().setAggregated(true).addAllOutputs(List.of(groups));
-    }
-
-    static PartialAggregate.Builder aggregate(Function function, String argument) {
-        return PartialAggregate.newBuilder().setFunction(function).setArgument(argument);
-    }
-
-    static Leaders.Builder leaders(int column, int count) {
-        return Leaders.newBuilder().setColumn(column).setCount(count);
-    }
 
     /** A panel as a dashboard would send it at {@code now}. Windows mostly move with the time, and sometimes jump. */
     static PartialQuery panel(int number, long now, int columnCount, Random random) {
         long end = now / SECOND * SECOND + SECOND * (random.nextInt(10) == 0 ? random.nextInt(4000) - 2000 : 0);
-        var window = TimeWindow.newBuilder().setExpression("c3").setFromMicros(end - 600 * SECOND);
-        return switch (number) {
-            case 0 -> LISTING;
-            case 1 -> TOTALS_BY_LANGUAGE;
-            case 2 -> TOTALS_BY_LANGUAGE.toBuilder().setWindow(window).build();
-            case 3 ->
-                TOTALS_BY_LANGUAGE.toBuilder()
-                        .setOutputs(0, "date_trunc('minute', c3)")
-                        .setWindow(window.setToMicros(end))
-                        .build();
-            case 4 ->
-                grouped()
-                        .addAggregates(aggregate(Function.COUNT, ""))
-                        .addAggregates(aggregate(Function.SUM, "c" + (columnCount - 1)))
-                        .setFilter("c0 = 'l1' AND c2 < 100")
-                        .setWindow(window.setExpression("_commit_ts")
-                                .setBigint(true)
-                                .setToMicros(end))
-                        .build();
-            case 5 ->
-                grouped("c0")
-                        .addAggregates(aggregate(Function.MIN, "c2"))
-                        .addAggregates(aggregate(Function.MAX, "c1").setFilter("c5 > 0"))
-                        .setWindow(window.setToMicros(end))
-                        .build();
-            case 6 -> grouped("c0").addAggregates(aggregate(Function.SUM, "c4")).build();
-            // Fails exactly when a row in scope has no bytes.
-            case 7 ->
-                grouped()
-                        .addAggregates(aggregate(Function.COUNT, ""))
-                        .setFilter("CAST(CASE WHEN c2 = 0 THEN 'none' ELSE '1' END AS INTEGER) = 1")
-                        .build();
-            case 8 ->
-                grouped("c2 % 10")
-                        .addAggregates(aggregate(Function.SUM, "1000 // c2"))
-                        .setWindow(window.clearFromMicros().setToMicros(end))
-                        .setFinish("SELECT * FROM partial ORDER BY p1 DESC, p0 LIMIT " + (1 + random.nextInt(4)))
-                        .build();
-            case 9 ->
-                grouped().addAggregates(aggregate(Function.MAX, "_commit_ts")).build();
-            case 10 ->
-                TOTALS_BY_LANGUAGE.toBuilder()
-                        .addOutputs("c2 % 20")
-                        .addAggregates(aggregate(Function.MAX, "_commit_ts"))
-                        .addAggregates(aggregate(Function.SUM, "c5::DOUBLE + 200"))
-                        .build();
-            case 11 -> grouped("c0", "c2 > 500").build();
-            // No two totals are equal, so the leaders are certain.
-            case 12 ->
-                grouped("c1")
-                        .addAggregates(aggregate(Function.SUM, "coalesce(c2, -5) * 1000 + c1[3:5]::INT"))
-                        .setWindow(window)
-                        .setLeaders(leaders(1, 1 + random.nextInt(60)))
-                        .build();
-            case 13 -> {
-                int count = random.nextInt(6);
-                int column = 1 + random.nextInt(2);
-                yield grouped("c2 % 30")
-                        .addAggregates(aggregate(Function.COUNT, ""))
-                        .addAggregates(aggregate(Function.SUM, "c5"))
-                        .setFinishNeeds(leaders(column, count))
-                        .setFinish("FROM partial ORDER BY p%d DESC NULLS %s, p0 LIMIT %d"
-                                .formatted(column, random.nextBoolean() ? "FIRST" : "LAST", count))
-                        .build();
-            }
-            case 14 ->
-                TOTALS_BY_LANGUAGE.toBuilder()
-                        .addOutputs("c2 % 3")
-                        .setOnlyGroups(RowBatches.of(
-                                List.of("VARCHAR", "INTEGER"),
-                                Stream.generate(() -> new Object[] {
-                                            random.nextInt(4) == 0 ? null : "l" + random.nextInt(5),
-                                            random.nextInt(4) == 0 ? null : random.nextInt(3)
-                                        })
-                                        .limit(random.nextInt(8))
-                                        .toList()))
-                        .build();
-            // So short that no row is in all the windows within reach.
-            case 15 ->
-                TOTALS_BY_LANGUAGE.toBuilder()
-                        .addAggregates(aggregate(Function.SUM, "c4").setFilter("c4 < 1e16"))
-                        .setFilter("c0 = 'l1' OR c2 > 300")
-                        .setWindow(window.setFromMicros(end - random.nextInt(40) * SECOND)
-                                .setToMicros(end))
-                        .build();
-            case 16 ->
-                TOTALS_BY_LANGUAGE.toBuilder()
-                        .setWindow(window.setExpression("CASE c0 WHEN 'l1' THEN TIMESTAMP 'infinity'"
-                                + " WHEN 'l2' THEN TIMESTAMP '-infinity' ELSE c3 END"))
-                        .build();
-            // Which of equal totals lead is open, so only the totals are compared.
-            default ->
-                grouped("c2 % 30")
-                        .addAggregates(aggregate(Function.SUM, "c5").setFilter("c0 <> 'l1'"))
-                        .setLeaders(leaders(1, 1 + random.nextInt(30)))
-                        .setFinish("SELECT * EXCLUDE (p0) FROM partial")
-                        .build();
-        };
+        var source = new SourceModel(random);
+        while (source.schema().columns().size() < columnCount) {
+            source.addColumn();
+        }
+        return of(
+                SQL.get(number)
+                        .replace("$from", "'" + Micros.toInstant(end - 600 * SECOND) + "'")
+                        .replace("$to", "'" + Micros.toInstant(end) + "'")
+                        .replace("$micros", Long.toString(end))
+                        .replace("$last", source.schema().columns().getLast().name()),
+                source.schema());
+    }
+
+    /** What the shards are asked for a query on the table {@code t}. */
+    static PartialQuery of(String sql) {
+        return of(sql, new SourceModel(new Random(0)).schema());
+    }
+
+    static PartialQuery of(String sql, TableSchema schema) {
+        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), new OneTable(schema), Parameters.NONE);
+        Plan plan =
+                Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
+        return Fragments.encode(((Read.Partial) plan.reads().getFirst()).fragment());
+    }
+
+    private record OneTable(TableSchema schema) implements Namespace {
+        @Override
+        public Optional<Table> table(Name name) {
+            return Optional.of(new Table.Stored(name.name(), 1, schema));
+        }
+
+        @Override
+        public List<Routine> routines(Name name) {
+            return List.of();
+        }
+
+        @Override
+        public ZoneId timeZone() {
+            return ZoneOffset.UTC;
+        }
+
+        @Override
+        public Instant now() {
+            return Instant.EPOCH;
+        }
     }
 }

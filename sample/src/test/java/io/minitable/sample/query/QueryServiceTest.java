@@ -15,7 +15,6 @@ import io.minitable.engine.RowBatches;
 import io.minitable.protocol.CancelQueryRequest;
 import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.NodeRef;
-import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
@@ -26,6 +25,9 @@ import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ShardStore;
 import io.minitable.sample.store.DuckDbStorage;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.fragment.PartialAggregate;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -47,16 +49,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Queries that misbehave, on real threads, beside an analyst and a writer who must not notice. */
 class QueryServiceTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
-    private static final PartialQuery COUNT = Panels.grouped()
-            .addAggregates(PartialAggregate.getDefaultInstance())
-            .build();
-    private static final PartialQuery ENDLESS =
-            finishing("SELECT count(*) FROM range(1000000000000000) AS t(i) WHERE i % 7 = 8");
-    private static final PartialQuery GREEDY =
-            finishing("SELECT length(string_agg(i::VARCHAR)) FROM range(1000000000) AS t(i)");
+    private static final PartialQuery COUNT = Panels.of("SELECT count(*) FROM t");
+    private static final String SERIES = ", generate_series(1, 10000 + length(url) % 1) ";
+    private static final PartialQuery ENDLESS = Panels.of("SELECT count(*) FROM t" + SERIES
+            + "a, generate_series(0, 10000 + a) b," + " generate_series(0, 10000 + b) c WHERE (a + b + c) % 7 = 8");
+    private static final PartialQuery GREEDY = countingValues(
+            Panels.of("SELECT sum(a::bigint * 100000 + b) FROM t" + SERIES + "a, generate_series(0, 10000 + a) b"));
     private static final int COPIES = 2000;
-    private static final PartialQuery LONG_LISTING =
-            finishing("SELECT p0, i FROM partial, range(" + COPIES + ") AS t(i)");
+    private static final PartialQuery LONG_LISTING = Fragments.encode(
+            listed(Fragments.decode(Panels.of("SELECT DISTINCT url, i FROM t, generate_series(1, " + COPIES + ") i"))));
 
     private final SourceModel source = new SourceModel(new Random(1));
     private final List<Throwable> halts = new CopyOnWriteArrayList<>();
@@ -67,8 +68,17 @@ class QueryServiceTest {
     private String address;
     private long lastQueryId = 1000;
 
-    private static PartialQuery finishing(String finish) {
-        return PartialQuery.newBuilder().addOutputs("c1").setFinish(finish).build();
+    /** The engine cannot spill this aggregate. */
+    private static PartialQuery countingValues(PartialQuery sum) {
+        Fragment fragment = Fragments.decode(sum);
+        return Fragments.encode(fragment.withAggregates(List.of(new PartialAggregate(
+                PartialAggregate.Function.VALUE_COUNTS,
+                fragment.aggregates().getFirst().arguments(),
+                null))));
+    }
+
+    private static Fragment listed(Fragment groups) {
+        return new Fragment(groups.filter(), groups.steps(), groups.outputs(), false, List.of(), List.of(), null);
     }
 
     @BeforeEach

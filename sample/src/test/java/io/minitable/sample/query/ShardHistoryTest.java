@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random histories of segments, snapshots, folds, restarts and new columns, in which each key range and band has a
- * frontier of its own. Every servable read, refreshed or scanned, must equal the model's. {@code -Dhistories=N} runs more of them.
+ * frontier of its own. Every servable read must equal the model's. {@code -Dhistories=N} runs more of them.
  */
 class ShardHistoryTest {
     private static final int STEPS = 250;
@@ -59,7 +59,6 @@ class ShardHistoryTest {
             }
         }
         assertThat(reads).isGreaterThan(STEPS / 10);
-        assertThat(replica.refreshes).hasPositiveValue();
     }
 
     private void step(long seed) {
@@ -193,13 +192,8 @@ class ShardHistoryTest {
         }
         if (low <= high) {
             long at = between(low, high);
-            replica.reuse = random.nextInt(10) > 0;
             PartialQuery query =
                     Panels.panel(panel, at, source.schema().columns().size(), random);
-            // A finish keeps the cells in a table, where most of these would be on the heap.
-            if (seed / 4 % 2 == 1 && query.getFinish().isEmpty()) {
-                query = query.toBuilder().setFinish("FROM partial").build();
-            }
             replica.assertAnswers(query, keys(first, last), rate, at);
             reads++;
         }

@@ -12,12 +12,9 @@ import io.minitable.core.TableSchema;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowLayout;
-import io.minitable.engine.query.GroupCuts;
-import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.StoredRow;
-import io.minitable.sample.refresh.KeptResults;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ReadGate;
 import io.minitable.sample.replica.ShardStore;
@@ -25,6 +22,8 @@ import io.minitable.sample.store.DuckDbShard;
 import io.minitable.sample.store.DuckDbStorage;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
+import io.minitable.sql.fragment.FragmentSql;
+import io.minitable.sql.fragment.Fragments;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
@@ -33,18 +32,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A real store with two bands, fed from a {@link SourceModel}, and the means to compare their answers. */
 final class TestReplica implements AutoCloseable {
     static final long SHARD_ID = 7;
-    /** Small, so that results are compacted often. */
-    static final int REUSE_BYTES = 1 << 20;
-
-    /** More than the small sample has, and fewer than the large one. */
-    static final int UNSTAGED_ROWS = 50;
 
     static final Rate SMALL = Rate.parse("30%");
     static final Rate LARGE = Rate.parse("90%");
@@ -54,10 +47,7 @@ final class TestReplica implements AutoCloseable {
     final World world = new World(1);
     final VirtualProcess process;
     final DuckDbStorage storage;
-    KeptResults kept;
     DuckDbShard shard;
-    boolean reuse = true;
-    final AtomicInteger refreshes = new AtomicInteger();
 
     record Pin(ShardStore store, List<Long> bandIds) implements PinnedRead {
         @Override
@@ -71,7 +61,6 @@ final class TestReplica implements AutoCloseable {
         this.source = source;
         process = world.start("sample", new Settings(settings));
         storage = new DuckDbStorage(process, folder);
-        kept = new KeptResults(REUSE_BYTES, UNSTAGED_ROWS, process.meters());
         shard = storage.open(SHARD_ID, source.schema());
         IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));
     }
@@ -108,9 +97,6 @@ final class TestReplica implements AutoCloseable {
 
     void runBackgroundWork() {
         world.runFor(Duration.ofMillis(300));
-        try (EngineSession session = storage.engine().session()) {
-            kept.sweep(session);
-        }
     }
 
     void reopen() {
@@ -132,12 +118,11 @@ final class TestReplica implements AutoCloseable {
         var read =
                 new ReadGate.Read(1, keys, rate, at, source.schema().columns().size());
         List<Object[]> rows = new ArrayList<>();
-        try (var pages = new ShardQuery(query, read, pin(rate), reuse ? kept : null, _ -> {});
+        try (var pages = new ShardQuery(query, read, pin(rate), _ -> {});
                 EngineSession session = storage.engine().session()) {
             QueryPage page;
             do {
                 page = pages.next(session);
-                refreshes.addAndGet(page.getRefreshed() ? 1 : 0);
                 rows.addAll(RowBatches.rows(page.getRows()));
             } while (page.getMore());
             rows.add(page.getRows().getTypesList().toArray());
@@ -162,8 +147,7 @@ final class TestReplica implements AutoCloseable {
         names.add("_commit_ts");
         try (EngineSession session = storage.engine().session()) {
             session.load("model", types, rows);
-            String groups = PartialSql.select(query, "model AS m(" + String.join(",", names) + ")");
-            String sql = PartialSql.finish(query, GroupCuts.apply(session, query, groups));
+            String sql = FragmentSql.select(Fragments.decode(query), "model AS m(" + String.join(",", names) + ")");
             List<Object[]> answer = session.queryAll(sql);
             answer.add(session.describe(sql).toArray());
             return answer;

@@ -1,10 +1,12 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
@@ -35,11 +37,10 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
                         .map(scale -> Recipe.rounded(beside.apply(original), like("max", scale, scale.type())));
             case "min", "max" ->
                 source.mixedScale(value()).flatMap(_ -> source.recipe(value())).map(recipe -> {
-                    Scalar keyThenRecipe =
-                            new Scalar.Raw("{0} || '|' || {1}", List.of(Recipe.keyOf(recipe), recipe), SqlType.TEXT);
-                    return new Scalar.Raw(
-                            "split_part({0}, '|', 2)",
-                            List.of(like(original.name(), keyThenRecipe, SqlType.TEXT)), SqlType.TEXT);
+                    Scalar bar = Constant.text("|");
+                    Scalar keyThenRecipe = Scalars.call("||", Scalars.call("||", Recipe.keyOf(recipe), bar), recipe);
+                    return Scalars.call(
+                            "split_part", like(original.name(), keyThenRecipe, SqlType.TEXT), bar, Scalars.integer(2));
                 });
             default -> Optional.empty();
         };
@@ -73,22 +74,22 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
             return sum(Numbers.square(value()));
         }
         // (h × 10⁹ + l)² = (h² × 10⁹ + 2hl) × 10⁹ + l²
-        String high = "CAST({0} // " + BILLION + " AS HUGEINT)";
-        String low = "({0} % " + BILLION + ")";
+        Scalar high = Scalars.call("/", value(), new Constant(BILLION, SqlType.BIGINT));
+        Scalar low = Scalars.call("%", value(), new Constant(BILLION, SqlType.BIGINT));
         Scalar shift = Recipe.sequence(Recipe.word(BILLION), Recipe.word("*"));
         Scalar plus = Recipe.word("+");
         return Recipe.sequence(
-                sumOf(high + " * " + high),
+                sumOfProducts(high, high),
                 shift,
-                sumOf(high + " * 2 * " + low),
+                sumOfProducts(Scalars.call("+", high, high), low),
                 plus,
                 shift,
-                sumOf(low + " * " + low),
+                sumOfProducts(low, low),
                 plus);
     }
 
-    private Scalar sumOf(String template) {
-        return sum(new Scalar.Raw(template, List.of(value()), SqlType.numeric(SqlType.MAX_DIGITS, 0)));
+    private Scalar sumOfProducts(Scalar one, Scalar other) {
+        return sum(PlanFunction.EXACT_PRODUCT.call(SqlType.numeric(SqlType.MAX_DIGITS, 0), one, other));
     }
 
     private Scalar sum(Scalar addend) {

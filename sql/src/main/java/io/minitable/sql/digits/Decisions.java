@@ -2,9 +2,9 @@ package io.minitable.sql.digits;
 
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Comparisons;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Quotient;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.function.Template;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
@@ -109,8 +109,9 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
         }
         Scalar left = call.arguments().getFirst();
 
-        Scalar gap = new Scalar.Raw("abs({0} - {1})", call.arguments(), SqlType.DOUBLE);
-        Scalar byDoubles = new Scalar.Raw("{0} " + call.name() + " {1}", call.arguments(), SqlType.BOOLEAN);
+        Scalar gap = PlanFunction.DISTANCE.call(SqlType.DOUBLE, call.arguments());
+        Scalar byDoubles = PlanFunction.COMPARE_DOUBLES.call(
+                SqlType.BOOLEAN, Trees.append(call.arguments(), Constant.text(call.name())));
         return nearOrClear(gap, new Call("-", call.arguments(), left.type()), exact, byDoubles);
     }
 
@@ -118,10 +119,11 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
     private Scalar nearOrClear(Scalar gap, Scalar value, Scalar near, Scalar clear) {
         return new ErrorBounds(source)
                 .magnitude(value)
-                .<Scalar>map(magnitude -> new Scalar.Raw(
-                        "CASE WHEN {0} < " + ErrorBounds.RELATIVE + " * {1} THEN {2} ELSE {3} END",
-                        List.of(gap, magnitude, near, clear),
-                        near.type()))
+                .map(magnitude -> Scalars.call(
+                        "<",
+                        gap,
+                        PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), magnitude)))
+                .<Scalar>map(isNear -> new Call("case", List.of(isNear, near, clear), near.type()))
                 .orElse(near);
     }
 
@@ -134,9 +136,7 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
         if (recipe == null) {
             return ofDouble(rounding, value, digits);
         }
-        String halves = "({0} * 2e" + digits + ")";
-        Scalar gap = new Scalar.Raw(
-                "abs(" + halves + " - round(" + halves + ")) * 5e" + (-digits - 1), List.of(value), SqlType.DOUBLE);
+        Scalar gap = PlanFunction.ROUNDING_GAP.call(SqlType.DOUBLE, value, Scalars.integer(digits));
         return nearOrClear(gap, value, Recipe.valueOf(recipe, rounding.type()), rounding);
     }
 
@@ -153,15 +153,7 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
 
     /** The double, or an error where so many digits after the point are more than it has. */
     private static Scalar certainTo(Scalar value, int digits) {
-        return new Scalar.Raw(
-                "CASE WHEN abs({0}) >= 1e" + (DOUBLE_DIGITS - digits) + " THEN "
-                        + Template.error(
-                                "22003",
-                                "a numeric that is computed in floating point has only " + DOUBLE_DIGITS
-                                        + " digits: round it to fewer, or cast it to float8")
-                        + " ELSE {0} END",
-                List.of(value),
-                value.type());
+        return PlanFunction.CERTAIN_BELOW.call(value.type(), value, Numbers.real(Math.pow(10, DOUBLE_DIGITS - digits)));
     }
 
     /** A float that became a numeric has 15 digits, which a double tells apart. */

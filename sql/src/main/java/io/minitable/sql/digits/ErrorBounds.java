@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
@@ -7,14 +8,13 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Says how far the engine's double can be from PostgreSQL's numeric. */
 record ErrorBounds(RecipeSource source) {
     /** Times a {@link #magnitude}, this is far above the error. */
-    static final String RELATIVE = "1e-12";
+    static final double RELATIVE = 1e-12;
 
     /** The words of recipes whose doubles keep their relative error. A difference, for one, can be nothing but error. */
     private static final Pattern HARMLESS_WORD = Pattern.compile("[*/]|negate|abs|sqrt|trim_scale|-?\\d.*");
@@ -22,24 +22,26 @@ record ErrorBounds(RecipeSource source) {
     /** The size that the value would have if none of its terms cancelled, where that can be told. */
     Optional<Scalar> magnitude(Scalar value) {
         if (keepsRelativeError(value)) {
-            return Optional.of(new Scalar.Raw("abs(CAST({0} AS DOUBLE))", List.of(value), SqlType.DOUBLE));
+            return Optional.of(Scalars.call("abs", Numbers.asDouble(value)));
         }
         if (!(value instanceof Call call) || call.arguments().size() != 2) {
             return Optional.empty();
         }
         return switch (call.name()) {
-            case "+", "-" -> combined("{0} + {1}", call);
-            case "*" -> combined("{0} * {1}", call);
+            case "+", "-" -> combined(PlanFunction.SUM, call);
+            case "*" -> combined(PlanFunction.PRODUCT, call);
             case "/" ->
-                keepsRelativeError(call.arguments().getLast()) ? combined("\"/\"({0}, {1})", call) : Optional.empty();
+                keepsRelativeError(call.arguments().getLast())
+                        ? combined(PlanFunction.QUOTIENT, call)
+                        : Optional.empty();
             default -> Optional.empty();
         };
     }
 
-    private Optional<Scalar> combined(String template, Call call) {
+    private Optional<Scalar> combined(PlanFunction operator, Call call) {
         return magnitude(call.arguments().getFirst())
-                .flatMap(first -> magnitude(call.arguments().getLast())
-                        .map(last -> new Scalar.Raw(template, List.of(first, last), SqlType.DOUBLE)));
+                .flatMap(first ->
+                        magnitude(call.arguments().getLast()).map(last -> operator.call(SqlType.DOUBLE, first, last)));
     }
 
     private boolean keepsRelativeError(Scalar value) {

@@ -2,39 +2,31 @@ package io.minitable.sql.digits;
 
 import static java.util.stream.Collectors.joining;
 
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.Folding;
-import io.minitable.sql.function.Literals;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the expressions that make {@linkplain Recipes recipes}, and those that work them out. */
 public final class Recipe {
     static final Scalar NULL = new Constant(null, SqlType.TEXT);
 
-    private static final String OPERAND = "CAST({0} AS VARCHAR)";
-    private static final String THEN = " || '" + Recipes.SEPARATOR + "' || ";
-    private static final String DIGITS = JavaFunction.NUMERIC.sql("{0}");
-
     private Recipe() {}
 
     /** The recipe of a number that the engine has exactly. */
     static Scalar of(Scalar exact) {
-        return new Scalar.Raw(OPERAND, List.of(exact), SqlType.TEXT);
+        return PlanFunction.RECIPE_OF.call(SqlType.TEXT, exact);
     }
 
     /** The number, if the recipe was made {@link #of} one. */
     static Optional<Scalar> operandOf(Scalar recipe) {
-        return recipe instanceof Scalar.Raw raw && raw.template().equals(OPERAND)
-                ? Optional.of(raw.arguments().getFirst())
-                : Optional.empty();
+        return PlanFunction.RECIPE_OF.is(recipe) ? Optional.of(recipe.children().getFirst()) : Optional.empty();
     }
 
     /** A literal number or an operator. */
@@ -43,7 +35,7 @@ public final class Recipe {
     }
 
     static Scalar sequence(List<Scalar> recipes) {
-        return new Scalar.Raw(template(recipes.size()), recipes, SqlType.TEXT);
+        return PlanFunction.RECIPE_SEQUENCE.call(SqlType.TEXT, recipes);
     }
 
     static Scalar sequence(Scalar... recipes) {
@@ -57,19 +49,12 @@ public final class Recipe {
 
     /** The parts of a {@link #sequence}, or none if the recipe is something else. */
     static List<Scalar> partsOf(Scalar recipe) {
-        return recipe instanceof Scalar.Raw raw
-                        && raw.template().equals(template(raw.arguments().size()))
-                ? raw.arguments()
-                : List.of();
-    }
-
-    private static String template(int parts) {
-        return IntStream.range(0, parts).mapToObj(part -> "{" + part + "}").collect(joining(THEN));
+        return PlanFunction.RECIPE_SEQUENCE.is(recipe) ? recipe.children() : List.of();
     }
 
     /** Whether {@link #join} is this expression's twin. */
-    public static boolean isMadeBy(Scalar.Raw raw) {
-        return operandOf(raw).isPresent() || !partsOf(raw).isEmpty();
+    public static boolean isMadeBy(Scalar scalar) {
+        return operandOf(scalar).isPresent() || !partsOf(scalar).isEmpty();
     }
 
     /** Makes a recipe without the engine. */
@@ -87,18 +72,18 @@ public final class Recipe {
 
     /** The value, worked out inside the engine, as a number or as text. */
     static Scalar valueOf(Scalar recipe, SqlType type) {
-        return new Scalar.Raw(Literals.cast(DIGITS, type), List.of(recipe), type);
+        return PlanFunction.RECIPE_VALUE.call(type, recipe);
     }
 
     /** The recipe that an expression is the {@link #valueOf}, if it is one. */
     static Optional<Scalar> behind(Scalar value) {
-        return value instanceof Scalar.Raw raw && raw.template().equals(Literals.cast(DIGITS, raw.type()))
-                ? Optional.of(raw.arguments().getFirst())
+        return PlanFunction.RECIPE_VALUE.is(value)
+                ? Optional.of(value.children().getFirst())
                 : Optional.empty();
     }
 
     /** A text that is equal and sorts as the value does. */
     static Scalar keyOf(Scalar recipe) {
-        return new Scalar.Raw(JavaFunction.NUMERIC_KEY.sql("{0}"), List.of(recipe), SqlType.TEXT);
+        return PlanFunction.RECIPE_KEY.call(SqlType.TEXT, recipe);
     }
 }

@@ -36,7 +36,8 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
                 Optional.of(Recipe.word(number));
             case Cast cast -> cast(cast);
             case Call call when Variant.isMarker(call) -> of(call.arguments().getFirst());
-            case Call call when call.type().is(PgType.NUMERIC) -> call(call);
+            case Call call
+            when call.type().is(PgType.NUMERIC) && Recipe.behind(call).isEmpty() -> call(call);
             case Scalar.Variable _, Scalar.Subquery _ -> elsewhere.apply(value);
             default -> Recipe.behind(value).filter(_ -> value.type().isFloatingNumeric());
         };

@@ -1,8 +1,7 @@
 package io.minitable.sql.digits;
 
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.engine.function.Recipes;
-import io.minitable.sql.function.Literals;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -40,10 +39,7 @@ final class Scales {
             case Call choice when choice.name().equals("coalesce") -> ofBranches(asBranches(choice.arguments()));
             default ->
                 ofOperation(Recipe.partsOf(recipe))
-                        .orElseGet(() -> new Scalar.Raw(
-                                Literals.cast(JavaFunction.NUMERIC_SCALE.sql("{0}"), SqlType.INTEGER),
-                                List.of(recipe),
-                                SqlType.INTEGER));
+                        .orElseGet(() -> PlanFunction.RECIPE_SCALE.call(SqlType.INTEGER, recipe));
         };
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
@@ -10,6 +11,7 @@ import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
@@ -75,7 +77,9 @@ final class AddedAggregates {
     Scalar isPositiveTotal(Aggregate aggregate) {
         return aggregate.name().equals("avg")
                 ? Numbers.real(0)
-                : real("coalesce({0}, 0) = 0", sum(real("least({0}, 0)", valueOf(aggregate)), aggregate, aggregate));
+                : real(
+                        "coalesce({0}, 0) = 0",
+                        sum(Scalars.call("least", valueOf(aggregate), Numbers.real(0)), aggregate, aggregate));
     }
 
     /** The sum, over the rows that two estimates share, of the product of what each row adds to them. */
@@ -91,7 +95,7 @@ final class AddedAggregates {
         if (other.name().equals("avg") && !one.name().equals("avg")) {
             return products(other, one);
         }
-        Scalar both = sum(real("{0} * {1}", valueOf(one), valueOf(other)), one, other);
+        Scalar both = sum(PlanFunction.PRODUCT.call(SqlType.DOUBLE, valueOf(one), valueOf(other)), one, other);
         if (!one.name().equals("avg")) {
             return both;
         }
@@ -112,7 +116,7 @@ final class AddedAggregates {
     private static Scalar valueOf(Aggregate aggregate) {
         return aggregate.name().equals("count")
                 ? Numbers.real(1)
-                : real("{0}", aggregate.arguments().getFirst());
+                : Numbers.asDouble(aggregate.arguments().getFirst());
     }
 
     /** Over the rows that count for both. */
@@ -121,12 +125,13 @@ final class AddedAggregates {
                 .flatMap(aggregate -> Stream.concat(
                         Stream.of(aggregate.filter()).filter(Objects::nonNull),
                         aggregate.arguments().stream()
-                                .map(argument ->
-                                        new Scalar.Raw("({0} IS NOT NULL)", List.of(argument), SqlType.BOOLEAN))))
+                                .map(argument -> Scalars.call("not", Scalars.call("is null", argument)))))
                 .distinct()
                 .toList();
         Scalar filter = conditions.isEmpty() ? null : Scalars.and(conditions);
-        return real("coalesce({0}, 0)", added.add(Aggregates.call("sum", filter, SqlType.DOUBLE, real("{0}", value))));
+        Scalar term =
+                value instanceof Constant ? value : PlanFunction.POWER.call(SqlType.DOUBLE, value, Numbers.real(1));
+        return real("coalesce({0}, 0)", added.add(Aggregates.call("sum", filter, SqlType.DOUBLE, term)));
     }
 
     /** An expression in doubles, whatever the operands' types. */

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.statistics.GroupTail;
@@ -15,6 +16,7 @@ import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -71,13 +73,16 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
             scaling.note(scaling.inquiry().lacksTails() ? Caveat.NO_TAIL : Caveat.UNKNOWN_TAIL);
             return new Constant(null, aggregate.type());
         }
-        Scalar value = new Scalar.Raw("CAST({0} AS DOUBLE)", aggregate.arguments(), SqlType.DOUBLE);
+        Scalar value = Numbers.asDouble(aggregate.arguments().getFirst());
         List<Scalar> moments = new ArrayList<>();
         moments.add(aggregates.add(Aggregates.call("count", aggregate.filter(), SqlType.BIGINT, value)));
-        for (String term : List.of(
-                "CAST({0} <> 0 AS DOUBLE)", "{0}", "pow({0}, 2)", "pow({0}, 3)", "abs({0})", "sqrt(abs({0}))")) {
-            moments.add(aggregates.add(Aggregates.call(
-                    "sum", aggregate.filter(), SqlType.DOUBLE, new Scalar.Raw(term, List.of(value), SqlType.DOUBLE))));
+        DoubleFunction<Scalar> power =
+                exponent -> PlanFunction.POWER.call(SqlType.DOUBLE, value, Numbers.real(exponent));
+        DoubleFunction<Scalar> size =
+                exponent -> PlanFunction.SIZE_POWER.call(SqlType.DOUBLE, value, Numbers.real(exponent));
+        for (Scalar term : List.of(
+                size.apply(0), power.apply(1), power.apply(2), power.apply(3), size.apply(1), size.apply(0.5))) {
+            moments.add(aggregates.add(Aggregates.call("sum", aggregate.filter(), SqlType.DOUBLE, term)));
         }
         for (String extreme : List.of("min", "max")) {
             moments.add(aggregates.add(Aggregates.call(extreme, aggregate.filter(), SqlType.DOUBLE, value)));

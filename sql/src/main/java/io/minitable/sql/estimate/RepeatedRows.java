@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -22,8 +23,6 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -122,11 +121,7 @@ record RepeatedRows(Scaling scaling) {
     }
 
     private Marked marked(Scan scan, List<Scalar> key) {
-        String texts = IntStream.range(0, key.size())
-                .mapToObj(i -> "CAST({" + i + "} AS VARCHAR)")
-                .collect(Collectors.joining(", "));
-        return withColumn(
-                scan, scan.columns(), new Scalar.Raw("CAST(hash(" + texts + ") >> 1 AS BIGINT)", key, SqlType.BIGINT));
+        return withColumn(scan, scan.columns(), PlanFunction.FINGERPRINT.call(SqlType.BIGINT, key));
     }
 
     private Marked withColumn(Relation rows, List<Variable> kept, Scalar value) {

@@ -3,6 +3,7 @@ package io.minitable.sql.execute;
 import io.minitable.sql.estimate.Caveat;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.tree.Relation;
 import java.util.ArrayDeque;

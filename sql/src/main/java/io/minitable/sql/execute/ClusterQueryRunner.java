@@ -10,7 +10,6 @@ import io.minitable.core.Rate;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -19,12 +18,12 @@ import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
-import io.minitable.sql.fetch.Rounds;
 import io.minitable.sql.fetch.SampleFetcher;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.fetch.SourceReader;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.fetch.TailFetcher;
+import io.minitable.sql.gather.Rounds;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
@@ -157,9 +156,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     private Answer answer(PreparedQuery query, @Nullable SampleView view, Execution execution, QueryContext context) {
-        Plan plan = view == null
-                ? query.plan((_, _) -> false, null)
-                : query.plan(shardingOf(view.reading().catalog()), view.watermark());
+        Plan plan = query.plan(view == null ? null : view.watermark());
         ReadSettings settings = context.settings();
         var options = new SourceReader.Options(settings.readAt(), context.snapshot(), settings.allowLargeScans());
         try (var reading = source.new Reading(plan.reads(), options, context.cancellation())) {
@@ -182,7 +179,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         } else if (execution.usesEngine()
                 || plan.reads().stream()
                         .anyMatch(read -> read instanceof Read.Partial partial
-                                && partial.query().getAggregated())) {
+                                && partial.fragment().aggregated())) {
             answer.computeAhead();
         }
         return answer;
@@ -204,10 +201,6 @@ public final class ClusterQueryRunner implements QueryRunner {
         }
     }
 
-    private static Plan.Sharding shardingOf(Catalog catalog) {
-        return (table, keys) -> SampleView.parts(catalog, table.id(), keys).size() == 1;
-    }
-
     private Feed fetch(Read read, @Nullable SampleView view, SourceReader.Reading reading, QueryContext context) {
         return switch (read) {
             case Read.Virtual virtual -> Feed.of(virtual);
@@ -217,11 +210,9 @@ public final class ClusterQueryRunner implements QueryRunner {
         };
     }
 
-    /** A second round costs the shards more than sending all the groups of a small sample does. */
     private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
-        return view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())) < twoRoundRows
-                ? samples.fetch(read, view, cancellation)
-                : Rounds.fetch(read, twoRoundRows, round -> samples.fetch(round, view, cancellation));
+        return new Rounds(twoRoundRows, round -> samples.fetch(round, view, cancellation))
+                .fetch(read, view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));
     }
 
     @Override
@@ -229,14 +220,10 @@ public final class ClusterQueryRunner implements QueryRunner {
         PreparedQuery query = prepare(bound, context, false);
         Map<Table.Stored, Rate> rates = query.origins().rates();
         if (rates.isEmpty()) {
-            return Explanation.of(query, List.of(), query.plan((_, _) -> false, 0L), cluster.catalog());
+            return Explanation.of(query, List.of(), query.plan(0L), cluster.catalog());
         }
         WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();
-        return Explanation.of(
-                query,
-                Surveyor.of(reading).reads(query).values(),
-                query.plan(shardingOf(reading.catalog()), 0L),
-                reading.catalog());
+        return Explanation.of(query, Surveyor.of(reading).reads(query).values(), query.plan(0L), reading.catalog());
     }
 
     @Override

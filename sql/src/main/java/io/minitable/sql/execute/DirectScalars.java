@@ -3,6 +3,7 @@ package io.minitable.sql.execute;
 import static io.minitable.sql.value.ValueOrder.compare;
 
 import io.minitable.sql.digits.Recipe;
+import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
@@ -31,9 +32,10 @@ final class DirectScalars {
     static boolean canCompute(Scalar scalar) {
         return scalar instanceof Variable
                 || scalar instanceof Constant
-                || (scalar instanceof Scalar.Raw raw
-                        && (Numbers.inJava(raw).isPresent() || Recipe.isMadeBy(raw))
-                        && raw.arguments().stream().allMatch(DirectScalars::canCompute));
+                || ((Recipe.isMadeBy(scalar)
+                                || (scalar instanceof Scalar.Raw raw
+                                        && Numbers.inJava(raw).isPresent()))
+                        && scalar.children().stream().allMatch(DirectScalars::canCompute));
     }
 
     /** Whether values of the type are equal exactly when their Java values are. */
@@ -46,9 +48,10 @@ final class DirectScalars {
     }
 
     static Evaluator compile(Scalar scalar, List<Variable> columns) {
-        if (scalar instanceof Scalar.Raw raw && Recipe.isMadeBy(raw)) {
-            List<Evaluator> parts =
-                    raw.arguments().stream().map(part -> compile(part, columns)).toList();
+        if (Recipe.isMadeBy(scalar)) {
+            List<Evaluator> parts = scalar.children().stream()
+                    .map(part -> compile(part, columns))
+                    .toList();
             return row -> Recipe.join(parts.stream()
                     .<@Nullable Object>map(part -> part.valueIn(row))
                     .toList());

@@ -8,6 +8,7 @@ import io.minitable.protocol.RowBatch;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Relation;

@@ -2,9 +2,7 @@ package io.minitable.sql.execute;
 
 import static java.util.stream.Collectors.joining;
 
-import io.minitable.engine.query.PartialSql;
 import io.minitable.protocol.NodeRef;
-import io.minitable.protocol.PartialQuery;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Probe;
@@ -38,7 +36,7 @@ final class Explanation {
         for (Read.Partial survey : surveys) {
             explanation.lines.add("Survey of outliers in sample " + survey.rate() + " of "
                     + survey.table().name());
-            explanation.work(survey.query());
+            explanation.work(survey);
         }
         plan.reads().forEach(explanation::add);
         Probe.allIn(plan.finalQuery()).forEach(probe -> explanation.lines.add("Check: " + probe.description()));
@@ -75,7 +73,7 @@ final class Explanation {
             when partial.rate() == null -> {
                 heading(read, "Exact scan on the source of " + partial.table().name());
                 details("Keys", partial.ranges());
-                work(partial.query());
+                work(partial);
             }
             case Read.Partial partial -> {
                 heading(
@@ -93,10 +91,10 @@ final class Explanation {
                                                 .map(NodeRef::getName)
                                                 .collect(joining(" or ")))
                                 .toList());
-                work(partial.query());
-                if (partial.narrowing() != null) {
-                    lines.add("  If the sample is large, a first round "
-                            + partial.narrowing().purpose());
+                work(partial);
+                if (partial.gathering() != null) {
+                    lines.add("  If the sample is large, rounds "
+                            + partial.gathering().purpose());
                 }
             }
         }
@@ -113,13 +111,7 @@ final class Explanation {
         }
     }
 
-    private void work(PartialQuery query) {
-        if (query.hasWindow()) {
-            lines.add("  Time window: " + PartialSql.within(query.getWindow()));
-        }
-        lines.add((query.getAggregated() ? "  Partial aggregate: " : "  Rows: ") + PartialSql.select(query, "rows"));
-        if (!query.getFinish().isEmpty()) {
-            lines.add("  Then: " + query.getFinish());
-        }
+    private void work(Read.Partial read) {
+        FragmentText.of(read.fragment(), read.table()).forEach(line -> lines.add("  " + line));
     }
 }

@@ -90,9 +90,9 @@ record PreparedQuery(
                 : operator;
     }
 
-    /** The plan for these shards, at this watermark. */
-    Plan plan(Plan.Sharding sharding, @Nullable Long watermark) {
-        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, this::originOf, sharding);
+    /** The plan at this watermark. */
+    Plan plan(@Nullable Long watermark) {
+        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, this::originOf);
     }
 
     private Origin originOf(Scan scan) {

@@ -101,7 +101,7 @@ record Surveyor(Function<Table.Stored, Rate> rates) {
     }
 
     private static Plan plan(Relation rows, PreparedQuery query) {
-        return Plan.of(rows, query.variables(), query.origins()::of, (_, _) -> false);
+        return Plan.of(rows, query.variables(), query.origins()::of);
     }
 
     private static List<Histogram.Weighted> weighted(List<@Nullable Object[]> rows) {

@@ -21,6 +21,7 @@ final class FanOut implements Feed {
     private final Cancellation parts = new Cancellation();
     private final int maxWidth;
     private int width;
+    private int part = -1;
     private @Nullable Feed current;
 
     /** Starts {@code width} parts at once, and doubles that with each one that is used up, as far as {@code maxWidth}. */
@@ -69,7 +70,13 @@ final class FanOut implements Feed {
             }
             current = statement.await(started.element());
             CompletableFuture<Feed> _ = started.remove();
+            part++;
         }
+    }
+
+    @Override
+    public int part() {
+        return part;
     }
 
     private void stopParts() {

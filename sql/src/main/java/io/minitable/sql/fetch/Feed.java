@@ -16,6 +16,11 @@ public interface Feed extends AutoCloseable {
     @Nullable
     Chunk next();
 
+    /** The number of the shard, or other part of the read, that the latest chunk came from. */
+    default int part() {
+        return 0;
+    }
+
     @Override
     default void close() {}
 

@@ -7,13 +7,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeRef;
-import io.minitable.protocol.PartialAggregate;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
+import io.minitable.protocol.TypedTerm;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.plan.Read;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -81,13 +82,14 @@ public final class SampleFetcher {
     public Feed fetch(Read.Partial read, SampleView view, Cancellation cancellation) {
         List<SampleView.Part> parts = SampleView.parts(
                 view.reading().catalog(), read.table().id(), read.ranges().getFirst());
+        PartialQuery query = Fragments.encode(read.fragment());
         if (parts.size() == 1) {
-            return new ShardRead(read, view, parts.getFirst(), 0, cancellation).run();
+            return new ShardRead(read, query, view, parts.getFirst(), 0, cancellation).run();
         }
         var shards = new FanOut(
                 IntStream.range(0, parts.size())
                         .<Function<Cancellation, Feed>>mapToObj(
-                                i -> stop -> new ShardRead(read, view, parts.get(i), i, stop).run())
+                                i -> stop -> new ShardRead(read, query, view, parts.get(i), i, stop).run())
                         .toList(),
                 parts.size(),
                 parts.size(),
@@ -104,6 +106,7 @@ public final class SampleFetcher {
     /** Asks one shard's replicas in turn, without giving up those that are merely slow. */
     private final class ShardRead {
         private final Read.Partial read;
+        private final PartialQuery query;
         private final SampleView view;
         private final SampleView.Part part;
         private final Cancellation cancellation;
@@ -111,8 +114,15 @@ public final class SampleFetcher {
         private final List<RemoteQuery> running = new ArrayList<>();
         private final List<MinitableException> failures = new ArrayList<>();
 
-        ShardRead(Read.Partial read, SampleView view, SampleView.Part part, int partNumber, Cancellation cancellation) {
+        ShardRead(
+                Read.Partial read,
+                PartialQuery query,
+                SampleView view,
+                SampleView.Part part,
+                int partNumber,
+                Cancellation cancellation) {
             this.read = read;
+            this.query = query;
             this.view = view;
             this.part = part;
             this.cancellation = cancellation;
@@ -120,17 +130,16 @@ public final class SampleFetcher {
         }
 
         /**
-         * Queries of one shape go to the same replica, from any gateway, since that one has their last result. A shape's
+         * Queries of one shape go to the same replica, from any gateway, since that one has cached their work. A shape's
          * shards take their servers in turn, so that a popular one does not land on one server.
          */
         private List<NodeRef> inOrderOfPreference(int partNumber) {
-            PartialQuery query = read.query();
             int shape = Objects.hash(
                     String.valueOf(read.rate()),
-                    query.getFilter(),
-                    List.copyOf(query.getOutputsList()),
-                    query.getAggregatesList().stream()
-                            .map(PartialAggregate::getArgument)
+                    Stream.concat(query.getFilterList().stream(), query.getOutputsList().stream())
+                            .flatMap(expression -> expression.getTermsList().stream())
+                            .filter(term -> term.hasColumn() || term.hasFunction())
+                            .map(TypedTerm::toByteString)
                             .toList());
             List<NodeRef> replicas = new ArrayList<>(part.shard().getReplicasList());
             replicas.sort(Comparator.comparingLong(NodeRef::getId));
@@ -178,7 +187,7 @@ public final class SampleFetcher {
                     .setKeys(Messages.of(part.keys()))
                     .setWatermark(view.watermark())
                     .setColumnCount(read.table().schema().columns().size())
-                    .setQuery(read.query())
+                    .setQuery(query)
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
             running.add(new RemoteQuery(
                     server,
@@ -196,7 +205,7 @@ public final class SampleFetcher {
                 hedges.increment();
                 askNext();
             } else if (silence.compareTo(isImpatient ? SILENT_AT_THE_END : RemoteQuery.SILENCE_LIMIT) > 0) {
-                running.forEach(query -> failures.add(query.silenceError()));
+                running.forEach(silent -> failures.add(silent.silenceError()));
                 throw unanswered();
             } else if (silence.compareTo(SILENT) < 0) {
                 view.requireFresh().run();
@@ -205,7 +214,7 @@ public final class SampleFetcher {
 
         private @Nullable Feed takeAnswer() {
             RemoteQuery answered = running.stream()
-                    .filter(query -> query.page().isDone())
+                    .filter(each -> each.page().isDone())
                     .findFirst()
                     .orElseThrow();
             running.remove(answered);

@@ -11,6 +11,7 @@ import io.minitable.protocol.TabletQueryRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.plan.Read;
 import java.util.List;
 import java.util.Optional;
@@ -97,7 +98,7 @@ final class TabletFetcher {
                     return rows;
                 })
                 .toList();
-        int width = read.query().getAggregated() || !read.query().getFinish().isEmpty()
+        int width = read.fragment().aggregated() || read.fragment().top() != null
                 ? MAX_TABLETS_AT_ONCE
                 : LISTED_TABLETS_AT_ONCE;
         return new FanOut(parts, mayStopEarly ? 1 : width, width, cancellation);
@@ -139,7 +140,7 @@ final class TabletFetcher {
                 .setTableId(read.table().id())
                 .setSchema(Messages.of(read.table().schema()))
                 .setKeys(Messages.of(keys))
-                .setQuery(read.query());
+                .setQuery(Fragments.encode(read.fragment()));
     }
 
     private RemoteQuery start(TabletQueryRequest.Builder request, String address) {

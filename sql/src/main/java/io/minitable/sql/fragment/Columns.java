@@ -1,5 +1,7 @@
 package io.minitable.sql.fragment;
 
+import io.minitable.core.TableSchema;
+import io.minitable.engine.RowLayout;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 
@@ -41,6 +43,17 @@ public final class Columns {
 
     public static int resultPosition(Variable result) {
         return result.id() - FIRST_RESULT;
+    }
+
+    /** What a column is called in an engine's relation of rows. */
+    public static String name(Variable column) {
+        if (isStored(column)) {
+            return RowLayout.columnName(column.id());
+        }
+        if (column.id() >= FIRST_ADDED) {
+            return "added" + (column.id() - FIRST_ADDED);
+        }
+        return column.equals(HASH) ? "_hash" : TableSchema.COMMIT_TIMESTAMP;
     }
 
     static Variable of(int id, SqlType type) {

@@ -1,10 +1,14 @@
 package io.minitable.sql.fragment;
 
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,5 +45,53 @@ public record Fragment(
         outputs.forEach(output -> results.add(Columns.result(results.size(), output.type())));
         aggregates.forEach(aggregate -> results.add(Columns.result(results.size(), aggregate.type())));
         return results;
+    }
+
+    /** A copy with each expression over the rows replaced. */
+    public Fragment map(UnaryOperator<Scalar> mapper) {
+        return new Fragment(
+                filter.stream().map(mapper).toList(),
+                steps.stream().map(step -> step.map(mapper)).toList(),
+                outputs.stream().map(mapper).toList(),
+                aggregated,
+                aggregates.stream().map(aggregate -> aggregate.map(mapper)).toList(),
+                having,
+                top);
+    }
+
+    /** The expressions over the rows. */
+    public List<Scalar> scalars() {
+        List<Scalar> scalars = new ArrayList<>();
+        Fragment _ = map(scalar -> {
+            scalars.add(scalar);
+            return scalar;
+        });
+        return scalars;
+    }
+
+    /** The table's columns that it reads, hidden ones included. */
+    public List<Variable> columnsRead() {
+        Set<Variable> read = Trees.variables(scalars());
+        steps.forEach(step -> step.columns().forEach(read::remove));
+        return List.copyOf(read);
+    }
+
+    /** The positions in the schema of the columns that it reads. */
+    public BitSet positionsRead() {
+        var positions = new BitSet();
+        columnsRead().stream().filter(Columns::isStored).forEach(column -> positions.set(column.id()));
+        return positions;
+    }
+
+    public Fragment withAggregates(List<PartialAggregate> replacement) {
+        return new Fragment(filter, steps, outputs, aggregated, replacement, having, top);
+    }
+
+    public Fragment withHaving(List<Scalar> replacement) {
+        return new Fragment(filter, steps, outputs, aggregated, aggregates, replacement, top);
+    }
+
+    public Fragment withTop(@Nullable Top replacement) {
+        return new Fragment(filter, steps, outputs, aggregated, aggregates, having, replacement);
     }
 }

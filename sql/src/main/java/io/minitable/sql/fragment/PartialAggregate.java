@@ -4,6 +4,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,11 @@ public record PartialAggregate(
         CO_MOMENT,
         /** How often each value of an integer or a double occurs, as {@link ValueCounts} encodes it. */
         VALUE_COUNTS
+    }
+
+    public PartialAggregate map(UnaryOperator<Scalar> mapper) {
+        return new PartialAggregate(
+                function, arguments.stream().map(mapper).toList(), filter == null ? null : mapper.apply(filter));
     }
 
     public SqlType type() {

@@ -33,6 +33,7 @@ public final class Builtins {
         JsonOperators.register(REGISTRY);
         AggregateFunctions.register(REGISTRY);
         IntervalAggregates.register(REGISTRY);
+        PlanFunction.register(REGISTRY);
     }
 
     private Builtins() {}

@@ -86,7 +86,7 @@ public final class JsonOperators {
 
     /** A text that is equal and sorts as the {@code jsonb} does. */
     public static Scalar sortKey(Scalar value) {
-        return new Scalar.Raw(JavaFunction.JSONB_KEY.sql("{0}"), List.of(value), SqlType.TEXT);
+        return PlanFunction.JSONB_KEY.call(SqlType.TEXT, value);
     }
 
     /** A cast of a {@code jsonb} number or boolean. */

@@ -12,7 +12,6 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
@@ -20,7 +19,6 @@ import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -47,11 +45,11 @@ final class CountValues {
         this.windows = new Aggregates(variables);
     }
 
-    /** Rewrites the operator if it can, and notes how the read of the counted values may be narrowed. */
-    static Relation apply(Relation operator, Variables variables, Map<Variable, Narrowing> narrowings) {
+    /** Rewrites the operator if it can. */
+    static Relation apply(Relation operator, Variables variables) {
         if (!(operator instanceof Aggregation aggregation)
                 || !aggregation.groupingSets().isEmpty()
-                || Pipeline.of(aggregation.input()).isEmpty()) {
+                || Pipeline.withSteps(aggregation.input()).isEmpty()) {
             return operator;
         }
         List<Optional<Scalar>> counted = aggregation.aggregates().stream()
@@ -64,28 +62,7 @@ final class CountValues {
             return operator;
         }
         var rewrite = new CountValues(aggregation, counted.getFirst().orElseThrow(), variables);
-        rewrite.narrowing(aggregation).ifPresent(narrowing -> narrowings.put(rewrite.value.variable(), narrowing));
         return rewrite.rewrite(aggregation);
-    }
-
-    private Optional<Narrowing> narrowing(Aggregation aggregation) {
-        List<Aggregate> ranked = aggregation.aggregates().stream()
-                .map(binding -> (Aggregate) binding.value())
-                .filter(aggregate -> !SplitAggregates.isMergeable(aggregate))
-                .toList();
-        SqlType type = value.variable().type();
-        if (ranked.stream().anyMatch(aggregate -> aggregate.order().isEmpty())
-                || !(type.isInteger() || type.is(PgType.FLOAT8))
-                || !Narrowing.canIdentify(aggregation.keys())) {
-            return Optional.empty();
-        }
-        return Optional.of(new NearQuantiles(
-                type,
-                ranked.stream()
-                        .map(aggregate -> Narrowing.number(
-                                ((Constant) aggregate.arguments().getFirst()).value()))
-                        .toList(),
-                ranked.stream().anyMatch(aggregate -> aggregate.side() != Side.ESTIMATE)));
     }
 
     /** The expression whose counted values determine the aggregate. It is NULL for the rows that do not count. */
@@ -106,7 +83,8 @@ final class CountValues {
         return Optional.of(
                 filter == null
                         ? counted
-                        : new Scalar.Raw("CASE WHEN {0} THEN {1} END", List.of(filter, counted), counted.type()));
+                        : new Call(
+                                "case", List.of(filter, counted, new Constant(null, counted.type())), counted.type()));
     }
 
     private Relation rewrite(Aggregation aggregation) {

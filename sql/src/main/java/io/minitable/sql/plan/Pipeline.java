@@ -1,59 +1,87 @@
 package io.minitable.sql.plan;
 
-import io.minitable.core.TableSchema;
-import io.minitable.engine.RowLayout;
-import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Formula;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Relation.Unnest;
+import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Filters and projections over one stored table, flattened so that each is in terms of the table's columns. This is
- * what can run beside the rows.
+ * Operators over one stored table, flattened so that each expression is in terms of the table's columns and of those
+ * that the steps add. This is what can run beside the rows.
+ *
+ * @param conditions on the table's columns
  */
-record Pipeline(Scan scan, Table.Stored table, List<Scalar> conditions, Map<Variable, Scalar> definitions) {
+record Pipeline(
+        Scan scan, Table.Stored table, List<Scalar> conditions, List<Step> steps, Map<Variable, Scalar> definitions) {
     private static final int MAX_EXPRESSION_SIZE = 20_000;
 
+    /** Filters and projections alone. */
     static Optional<Pipeline> of(Relation relation) {
+        return withSteps(relation).filter(pipeline -> pipeline.steps.isEmpty());
+    }
+
+    /** Steps may multiply the rows, so they are worth running beside them only below an aggregate. */
+    static Optional<Pipeline> withSteps(Relation relation) {
+        return flatten(relation, null);
+    }
+
+    /** On the right of a lateral join, the one row that a query starts from stands for each row on the left. */
+    private static Optional<Pipeline> flatten(Relation relation, @Nullable Pipeline left) {
         return switch (relation) {
             case Scan scan
-            when scan.table() instanceof Table.Stored table ->
-                Optional.of(
-                        new Pipeline(scan, table, List.of(), Trees.definitions(Binding.passThrough(scan.columns()))));
-            case Filter filter ->
-                of(filter.input())
-                        .filter(input -> input.canCompute(filter.condition()))
-                        .map(input -> input.filtered(filter.condition()));
+            when left == null && scan.table() instanceof Table.Stored table ->
+                Optional.of(new Pipeline(
+                        scan, table, List.of(), List.of(), Trees.definitions(Binding.passThrough(scan.columns()))));
+            case Values values when values.equals(Values.ONE_ROW) -> Optional.ofNullable(left);
+            case Filter filter -> flatten(filter.input(), left).flatMap(input -> input.filtered(filter.condition()));
             case Project project ->
-                of(project.input())
+                flatten(project.input(), left)
                         .filter(input -> input.canInline(project.scalars()))
                         .map(input -> input.projected(project.bindings()));
+            case Unnest unnest ->
+                flatten(unnest.input(), left)
+                        .filter(input -> input.canInline(unnest.scalars()))
+                        .map(input -> input.then(new Step.Unnest(unnest.arrays())));
+            case Join join
+            when join.kind() == JoinKind.INNER ->
+                flatten(join.left(), left)
+                        .flatMap(input -> flatten(join.right(), input))
+                        .flatMap(input -> input.filtered(join.condition()));
             default -> Optional.empty();
         };
     }
 
     boolean canCompute(Scalar scalar) {
-        return !Scalars.contains(
-                scalar,
-                part -> part instanceof Subquery
-                        || Formula.needsGateway(part)
-                        || (part instanceof Variable variable && !definitions.containsKey(variable)));
+        return !Scalars.contains(scalar, part -> switch (part) {
+            case Variable variable -> !definitions.containsKey(variable);
+            case Call call -> Formula.needsGateway(call);
+            default -> part instanceof Subquery || part instanceof Scalar.Raw;
+        });
     }
 
     boolean canInline(List<Scalar> scalars) {
@@ -67,16 +95,33 @@ record Pipeline(Scan scan, Table.Stored table, List<Scalar> conditions, Map<Vari
         return Trees.substitute(scalar, definitions);
     }
 
-    private Pipeline filtered(Scalar condition) {
-        List<Scalar> all = new ArrayList<>(conditions);
-        all.addAll(Scalars.conjuncts(inline(condition)));
-        return new Pipeline(scan, table, all, definitions);
+    private Optional<Pipeline> filtered(Scalar condition) {
+        if (!canCompute(condition)) {
+            return Optional.empty();
+        }
+        List<Scalar> onTable = new ArrayList<>(conditions);
+        List<Step> later = new ArrayList<>(steps);
+        for (Scalar conjunct : Scalars.conjuncts(inline(condition))) {
+            if (steps.isEmpty()
+                    || (Trees.isMovable(conjunct) && scan.columns().containsAll(Trees.variables(conjunct)))) {
+                onTable.add(conjunct);
+            } else {
+                later.add(new Step.Filter(conjunct));
+            }
+        }
+        return Optional.of(new Pipeline(scan, table, onTable, later, definitions));
     }
 
     private Pipeline projected(List<Binding> bindings) {
-        Map<Variable, Scalar> projected = new LinkedHashMap<>();
+        Map<Variable, Scalar> projected = new HashMap<>(definitions);
         bindings.forEach(binding -> projected.put(binding.variable(), inline(binding.value())));
-        return new Pipeline(scan, table, conditions, projected);
+        return new Pipeline(scan, table, conditions, steps, projected);
+    }
+
+    private Pipeline then(Step step) {
+        Map<Variable, Scalar> widened = new HashMap<>(definitions);
+        step.columns().forEach(column -> widened.put(column, column));
+        return new Pipeline(scan, table, conditions, Trees.append(steps, step.map(this::inline)), widened);
     }
 
     KeySelection keys() {
@@ -85,7 +130,7 @@ record Pipeline(Scan scan, Table.Stored table, List<Scalar> conditions, Map<Vari
 
     /** For rows that are known to lie in the ranges of its {@link #keys}. */
     Pipeline withinKeys() {
-        return new Pipeline(scan, table, keys().residual(), definitions);
+        return new Pipeline(scan, table, keys().residual(), steps, definitions);
     }
 
     /** Whether rows that come in key order, or in its reverse, are sorted this way already. */
@@ -106,13 +151,27 @@ record Pipeline(Scan scan, Table.Stored table, List<Scalar> conditions, Map<Vari
         return true;
     }
 
-    /** An expression of the table's columns, as a shard or a tablet takes it. */
-    String sql(Scalar inlined) {
-        return DuckDbSql.scalar(inlined, column -> {
-            int position = scan.columns().indexOf(column);
-            return position == table.schema().columns().size()
-                    ? TableSchema.COMMIT_TIMESTAMP
-                    : RowLayout.columnName(position);
-        });
+    /** The fragment that computes these from the pipeline's rows. */
+    Fragment fragment(List<? extends Scalar> outputs, boolean aggregated, List<PartialAggregate> aggregates) {
+        Map<Variable, Scalar> numbered = new HashMap<>();
+        for (Variable column : scan.columns()) {
+            boolean isLast = numbered.size() == table.schema().columns().size();
+            numbered.put(column, isLast ? Columns.COMMIT_TIMESTAMP : Columns.stored(numbered.size(), column.type()));
+        }
+        steps.stream()
+                .flatMap(step -> step.columns().stream())
+                .forEach(column -> numbered.put(
+                        column, Columns.added(numbered.size() - scan.columns().size(), column.type())));
+        return new Fragment(
+                        conditions,
+                        steps,
+                        outputs.stream().map(this::inline).toList(),
+                        aggregated,
+                        aggregates.stream()
+                                .map(aggregate -> aggregate.map(this::inline))
+                                .toList(),
+                        List.of(),
+                        null)
+                .map(scalar -> Trees.substitute(scalar, numbered));
     }
 }

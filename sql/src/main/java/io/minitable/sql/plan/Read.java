@@ -2,7 +2,7 @@ package io.minitable.sql.plan;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
-import io.minitable.protocol.PartialQuery;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,24 +45,23 @@ public sealed interface Read {
      *
      * @param rate null for the source
      * @param enough when the source may stop early
-     * @param isOneShard whether the plan relies on one shard having all the keys
+     * @param gathering how the shards are asked, if not just once
      */
     record Partial(
             String name,
             Table.Stored table,
             @Nullable Rate rate,
             List<KeyRange> ranges,
-            PartialQuery query,
+            Fragment fragment,
             Enough enough,
-            boolean isOneShard,
-            @Nullable Narrowing narrowing)
+            @Nullable Gathering gathering)
             implements Read {
-        public Partial with(PartialQuery replacement) {
-            return new Partial(name, table, rate, ranges, replacement, enough, isOneShard, narrowing);
+        public Partial with(Fragment replacement) {
+            return new Partial(name, table, rate, ranges, replacement, enough, gathering);
         }
 
-        Partial with(Narrowing added) {
-            return new Partial(name, table, rate, ranges, query, enough, isOneShard, added);
+        Partial with(Gathering added) {
+            return new Partial(name, table, rate, ranges, fragment, enough, added);
         }
     }
 }

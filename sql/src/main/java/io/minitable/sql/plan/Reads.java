@@ -2,13 +2,13 @@ package io.minitable.sql.plan;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
-import io.minitable.engine.query.PartialSql;
-import io.minitable.protocol.Leaders;
-import io.minitable.protocol.PartialAggregate;
-import io.minitable.protocol.PartialQuery;
-import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragment.Top;
+import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.Trees;
@@ -19,7 +19,9 @@ import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
@@ -31,30 +33,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the reads of one plan. Each method returns the relation that stands for the read in the final query. */
 final class Reads {
-    /** The name under which a partial query's {@code finish} finds its input. */
-    static final String PARTIAL = "\"partial\"";
-
     /** With more key ranges than this, tablets scan across the gaps instead. */
     private static final int MAX_TABLET_RANGES = 256;
 
-    private static final Set<PartialAggregate.Function> ADDITIVE =
-            Set.of(PartialAggregate.Function.COUNT, PartialAggregate.Function.SUM);
-
     private final Variables variables;
     private final Function<Scan, Origin> origins;
-    private final Plan.Sharding sharding;
     private final Map<String, Read> reads = new LinkedHashMap<>();
 
-    Reads(Variables variables, Function<Scan, Origin> origins, Plan.Sharding sharding) {
+    Reads(Variables variables, Function<Scan, Origin> origins) {
         this.variables = variables;
         this.origins = origins;
-        this.sharding = sharding;
     }
 
     Variables variables() {
@@ -114,104 +108,99 @@ final class Reads {
         return bindings.isEmpty() ? filtered : new Project(filtered, bindings);
     }
 
-    /** Runs the pipeline beside the rows. */
-    Relation listing(Pipeline pipeline, List<Variable> outputs, Read.Enough enough) {
-        var query = PartialQuery.newBuilder();
-        outputs.forEach(output -> query.addOutputs(pipeline.sql(pipeline.inline(output))));
-        return partial(pipeline, query, outputs, enough);
+    /** Runs the pipeline beside the rows, where each server keeps only its first rows of each partition. */
+    Relation firstRows(
+            Pipeline pipeline,
+            List<Variable> outputs,
+            List<Scalar> partition,
+            List<SortKey> order,
+            long count,
+            Read.Enough enough) {
+        List<Scalar> values = new ArrayList<>(outputs.isEmpty() ? List.of(Constant.TRUE) : outputs);
+        Stream.concat(partition.stream(), order.stream().map(SortKey::value))
+                .filter(key -> !values.contains(key))
+                .forEach(values::add);
+        List<Variable> columns = new ArrayList<>(outputs);
+        values.stream().skip(outputs.size()).forEach(value -> columns.add(variables.create("key", value.type())));
+        Function<Scalar, Variable> result = key -> Columns.result(values.indexOf(key), key.type());
+        List<Variable> within = new ArrayList<>(partition.stream().map(result).toList());
+        if (partsOf(pipeline) > 1) {
+            within.add(Columns.result(values.size(), SqlType.BIGINT));
+        }
+        Top top = count == Long.MAX_VALUE ? null : new Top(within, SortKey.mapAll(order, result::apply), count);
+        Relation rows = partial(pipeline, values, false, List.of(), columns, top, enough);
+        return outputs.isEmpty() || rows.columns().equals(outputs)
+                ? rows
+                : new Project(rows, Binding.passThrough(outputs));
     }
 
     /** Runs the pipeline and a partial aggregation beside the rows. The result has the keys, then the aggregates. */
     Relation aggregation(Pipeline pipeline, List<Binding> keys, List<Binding> aggregates) {
-        var query = PartialQuery.newBuilder().setAggregated(true);
-        keys.forEach(key -> query.addOutputs(pipeline.sql(pipeline.inline(key.value()))));
-        for (Binding binding : aggregates) {
-            Aggregate aggregate = (Aggregate) pipeline.inline(binding.value());
-            var partial = query.addAggregatesBuilder()
-                    .setFunction(
-                            PartialAggregate.Function.valueOf(aggregate.name().toUpperCase(Locale.ROOT)));
-            aggregate.arguments().forEach(argument -> partial.setArgument(pipeline.sql(argument)));
-            Optional.ofNullable(aggregate.filter()).ifPresent(filter -> partial.setFilter(pipeline.sql(filter)));
-        }
-        List<Variable> columns = Stream.concat(keys.stream(), aggregates.stream())
-                .map(Binding::variable)
-                .toList();
-        return partial(pipeline, query, columns, Read.Enough.ALL);
+        List<Binding> partials = keys.isEmpty() && aggregates.isEmpty()
+                ? List.of(variables.bind("rows", Aggregates.countRows(null)))
+                : aggregates;
+        return partial(
+                pipeline,
+                keys.stream().map(Binding::value).toList(),
+                true,
+                partials.stream()
+                        .map(binding -> partialAggregate((Aggregate) binding.value()))
+                        .toList(),
+                Stream.concat(keys.stream(), partials.stream())
+                        .map(Binding::variable)
+                        .toList(),
+                null,
+                Read.Enough.ALL);
     }
 
-    /** A read in hash parts is hidden behind the filter that picks some, so nothing more is pushed into it. */
+    private static PartialAggregate partialAggregate(Aggregate aggregate) {
+        return new PartialAggregate(
+                PartialAggregate.Function.valueOf(aggregate.name().toUpperCase(Locale.ROOT)),
+                aggregate.arguments(),
+                aggregate.filter());
+    }
+
+    private int partsOf(Pipeline pipeline) {
+        return origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.parts() : 1;
+    }
+
+    /** A read in hash parts has the part as its last output, and is hidden behind the filter that picks some. */
     private Relation partial(
-            Pipeline pipeline, PartialQuery.Builder query, List<Variable> columns, Read.Enough enough) {
-        if (!(origins.apply(pipeline.scan()) instanceof Origin.Sample sample) || sample.parts() == 1) {
-            return whole(pipeline, query, columns, enough);
+            Pipeline pipeline,
+            List<Scalar> outputs,
+            boolean aggregated,
+            List<PartialAggregate> aggregates,
+            List<Variable> columns,
+            @Nullable Top top,
+            Read.Enough enough) {
+        Rate rate = origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.rate() : null;
+        KeySelection keys = pipeline.keys();
+        boolean readsOnlyRanges = rate == null && keys.ranges().size() <= MAX_TABLET_RANGES;
+        int parts = partsOf(pipeline);
+        Scalar hashPart = Scalars.call("&", Columns.HASH, new Constant(parts - 1L, SqlType.BIGINT));
+        Fragment fragment = (readsOnlyRanges ? pipeline.withinKeys() : pipeline)
+                .fragment(parts == 1 ? outputs : Trees.append(outputs, hashPart), aggregated, aggregates)
+                .withTop(top);
+        var read = new Read.Partial(
+                nextName(),
+                pipeline.table(),
+                rate,
+                readsOnlyRanges ? keys.ranges() : List.of(keys.span()),
+                fragment,
+                enough,
+                null);
+        if (parts == 1) {
+            return add(read, columns);
         }
         Variable part = variables.create("part", SqlType.BIGINT);
         List<Variable> withPart = new ArrayList<>(columns);
-        withPart.add(query.getOutputsCount(), part);
-        query.addOutputs(PartialSql.hashPart(sample.parts()));
-        Relation kept = new Filter(whole(pipeline, query, withPart, Read.Enough.ALL), Variant.includes(part));
-        return columns.isEmpty() ? kept : new Project(kept, Binding.passThrough(columns));
+        withPart.add(outputs.size(), part);
+        return new Project(new Filter(add(read, withPart), Variant.includes(part)), Binding.passThrough(columns));
     }
 
-    private Relation.Raw whole(
-            Pipeline pipeline, PartialQuery.Builder query, List<Variable> columns, Read.Enough enough) {
-        Rate rate = origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.rate() : null;
-        boolean readsOnlyRanges = rate == null && pipeline.keys().ranges().size() <= MAX_TABLET_RANGES;
-        SplitTimeWindow split = SplitTimeWindow.of(readsOnlyRanges ? pipeline.withinKeys() : pipeline);
-        split.window().ifPresent(query::setWindow);
-        Scalar filter = Scalars.and(split.others());
-        if (!split.others().isEmpty()) {
-            query.setFilter(pipeline.sql(filter)).setVolatileExpressions(!Trees.isMovable(filter));
-        }
-        // A shard's keys are part of the query's shape, so they must not move with the window.
-        KeySelection keys = rate == null || !query.getAggregated()
-                ? pipeline.keys()
-                : KeySelection.of(pipeline.table().schema(), pipeline.scan().columns(), split.others());
-        List<KeyRange> ranges = readsOnlyRanges ? keys.ranges() : List.of(keys.span());
-        boolean isOneShard = rate != null && sharding.isOneShard(pipeline.table(), keys.span());
-        return add(
-                new Read.Partial(nextName(), pipeline.table(), rate, ranges, query.build(), enough, isOneShard, null),
-                columns.isEmpty() ? List.of(variables.create("row", SqlType.BOOLEAN)) : columns);
-    }
-
-    /** Has the servers apply further operators to the result of a partial read, before they send it. */
-    Relation finish(Relation result, UnaryOperator<Relation> operators) {
-        Read.Partial read = partialOf(result).orElse(null);
-        if (read == null) {
-            return operators.apply(result);
-        }
-        String earlier = read.query().getFinish();
-        Relation finished =
-                operators.apply(new Relation.Raw(earlier.isEmpty() ? PARTIAL : "(" + earlier + ")", result.columns()));
-        return add(
-                read.with(read.query().toBuilder()
-                        .setFinish(DuckDbSql.query(finished))
-                        .build()),
-                finished.columns());
-    }
-
-    /** Tells a lone shard that only the groups with the largest of a total are used, if that is a count or a sum. */
-    void expectLeaders(Relation result, Variable total, int count) {
-        partialOf(result).filter(Read.Partial::isOneShard).ifPresent(read -> {
-            PartialQuery query = read.query();
-            int column = result.columns().indexOf(total);
-            if (column >= query.getOutputsCount()
-                    && query.getFinish().isEmpty()
-                    && ADDITIVE.contains(query.getAggregates(column - query.getOutputsCount())
-                            .getFunction())) {
-                var leaders = Leaders.newBuilder().setColumn(column).setCount(count);
-                reads.put(
-                        read.name(),
-                        read.with(query.toBuilder().setFinishNeeds(leaders).build()));
-            }
-        });
-    }
-
-    /** Has a read of a sample narrowed before it runs. The source cannot be read twice at one time. */
-    void narrow(Relation result, Narrowing narrowing) {
-        partialOf(result)
-                .filter(read -> read.rate() != null && read.narrowing() == null)
-                .ifPresent(read -> reads.put(read.name(), read.with(narrowing)));
+    /** Changes how a read is made. Its columns stay. */
+    void replace(Read.Partial read) {
+        reads.put(read.name(), read);
     }
 
     /** A relation cannot have no columns, so the first is read if none is needed. */

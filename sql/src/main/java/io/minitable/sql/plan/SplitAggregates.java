@@ -5,17 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
-import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -84,18 +79,6 @@ final class SplitAggregates {
                 yield merge(extreme.name().toLowerCase(Locale.ROOT), extreme, aggregate, aggregate.type());
             }
         };
-    }
-
-    /** The keys and results when all the rows were in one part, which leaves nothing to merge. */
-    Relation overOnePart(Relation partial, List<Binding> results) {
-        Map<Variable, Scalar> unmerged = new HashMap<>();
-        merges.bindings()
-                .forEach(merge ->
-                        unmerged.put(merge.variable(), merge.value().children().getFirst()));
-        List<Binding> columns = new ArrayList<>(mergeKeys);
-        results.forEach(
-                result -> columns.add(new Binding(result.variable(), Trees.substitute(result.value(), unmerged))));
-        return new Project(partial, columns);
     }
 
     private Scalar count(Aggregate aggregate) {

@@ -2,8 +2,6 @@ package io.minitable.sql.plan;
 
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
-import io.minitable.sql.rewrite.Merge;
-import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -16,16 +14,16 @@ import io.minitable.sql.tree.Relation.Recursion;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Replaces each table, and as much above it as can run beside the rows, by a read of just the columns that are used.
@@ -35,7 +33,7 @@ import java.util.stream.Stream;
  * Limit(Sort(Filter(Scan)))             →  Limit(Sort(read[each server's first rows]))
  * </pre>
  */
-record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
+record SplitAtTables(Reads reads) {
     Relation apply(Relation query) {
         return split(query, Set.copyOf(query.columns()));
     }
@@ -48,15 +46,20 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
         Optional<Relation> pushed = switch (relation) {
             case Scan scan -> Optional.of(reads.virtual(scan, (Table.Virtual) scan.table(), needed));
             case Aggregation aggregation ->
-                Pipeline.of(aggregation.input()).flatMap(input -> aggregation(aggregation, input));
+                Pipeline.withSteps(aggregation.input()).flatMap(input -> aggregation(aggregation, input, needed));
             case Limit limit ->
                 firstRows(limit.input(), needed, saturatedSum(limit.count(), limit.offset()))
-                        .or(() -> Optional.of(topGroups(limit, needed)))
+                        .or(() -> Optional.of(firstGroups(limit, needed)))
                         .map(first -> new Limit(first, limit.count(), limit.offset()));
             case Sort sort -> firstRows(sort, needed, Long.MAX_VALUE);
+            case Filter filter -> firstOfEach(filter, needed);
             default -> Optional.empty();
         };
-        return pushed.orElseGet(() -> splitInputs(narrowed(relation, needed), needed));
+        Relation split = pushed.orElseGet(() -> splitInputs(narrowed(relation, needed), needed));
+        if (split instanceof Filter filter) {
+            new CutGroups(reads).having(filter);
+        }
+        return split;
     }
 
     private Relation splitInputs(Relation relation, Set<Variable> needed) {
@@ -102,8 +105,8 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
         if (reads.hasFewRows(pipeline)) {
             return reads.rows(pipeline, outputs, Long.MAX_VALUE);
         }
-        Relation rows = reads.listing(pipeline, outputs, new Read.Enough(limit, Read.Enough.Which.ANY));
-        return limit == Long.MAX_VALUE ? rows : reads.finish(rows, partial -> new Limit(partial, limit, 0));
+        return reads.firstRows(
+                pipeline, outputs, List.of(), List.of(), limit, new Read.Enough(limit, Read.Enough.Which.ANY));
     }
 
     private static boolean isPlain(Pipeline pipeline, List<Variable> outputs) {
@@ -126,9 +129,48 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
         }
         Set<Variable> withKeys = Trees.variables(sort.scalars());
         withKeys.addAll(needed);
-        Relation rows = reads.listing(pipeline, used(sort, withKeys), enough(pipeline, sort, count));
         return Optional.of(new Sort(
-                reads.finish(rows, partial -> new Limit(new Sort(partial, sort.keys()), count, 0)), sort.keys()));
+                reads.firstRows(
+                        pipeline, used(sort, withKeys), List.of(), sort.keys(), count, enough(pipeline, sort, count)),
+                sort.keys()));
+    }
+
+    /** Has servers send only their first rows of each group, if a filter on the rows' numbers keeps no others. */
+    private Optional<Relation> firstOfEach(Filter filter, Set<Variable> needed) {
+        if (filter.input() instanceof Project project
+                && project.input() instanceof Windowing
+                && project.scalars().stream().allMatch(Variable.class::isInstance)
+                && Trees.isMovable(filter.condition())) {
+            Scalar condition = Trees.substitute(filter.condition(), Trees.definitions(project.bindings()));
+            return Optional.of(split(new Project(new Filter(project.input(), condition), project.bindings()), needed));
+        }
+        if (!(filter.input() instanceof Windowing windowing)
+                || windowing.windows().size() != 1
+                || !(windowing.windows().getFirst() instanceof Binding(Variable place, Window window))
+                || !window.function().name().equals("row_number")) {
+            return Optional.empty();
+        }
+        long count = Scalars.conjuncts(filter.condition()).stream()
+                .flatMap(condition -> Conditions.comparison(condition).stream())
+                .filter(test ->
+                        test.operand().equals(place) && Set.of("=", "<", "<=").contains(test.operator()))
+                .mapToLong(test -> Math.max(0, ((Number) test.constant()).longValue()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        Set<Variable> below = Trees.variables(List.of(filter.condition(), window));
+        below.addAll(needed);
+        return Pipeline.of(windowing.input())
+                .filter(input ->
+                        count != Long.MAX_VALUE && input.canInline(window.children()) && !reads.hasFewRows(input))
+                .map(input -> reads.firstRows(
+                        input,
+                        used(windowing.input(), below),
+                        window.partition(),
+                        window.order(),
+                        count,
+                        Read.Enough.ALL))
+                .map(rows -> Trees.mapSubqueries(
+                        new Filter(new Windowing(rows, windowing.windows()), filter.condition()), this::apply));
     }
 
     private static Read.Enough enough(Pipeline pipeline, Sort sort, long count) {
@@ -140,68 +182,33 @@ record SplitAtTables(Reads reads, Map<Variable, Narrowing> narrowings) {
                 : Read.Enough.ALL;
     }
 
-    /** Splits a limit's input, and narrows its read if that is one of groups that are ranked by a total. */
-    private Relation topGroups(Limit limit, Set<Variable> needed) {
+    private Relation firstGroups(Limit limit, Set<Variable> needed) {
         Relation input = split(limit.input(), needed);
-        long count = saturatedSum(limit.count(), limit.offset());
-        if (!(input instanceof Sort sort) || !sort.keys().getFirst().descending() || count > TopGroups.MAX_COUNT) {
-            return input;
-        }
-        Scalar rank = sort.keys().getFirst().value();
-        Relation below = sort.input();
-        for (; below instanceof Project project; below = project.input()) {
-            rank = Numbers.unscaled(Trees.substitute(rank, Trees.definitions(project.bindings())));
-        }
-        if (below instanceof Aggregation groups && mergesShards(groups)) {
-            Scalar total = Trees.definitions(groups.aggregates()).get(rank);
-            if (total != null && Merge.in(total).equals(Optional.of(Merge.SUM))) {
-                int column = groups.input().columns().indexOf(total.children().getFirst());
-                reads.narrow(groups.input(), new TopGroups(groups.keys().size(), column, (int) count));
-            }
-        } else if (rank instanceof Variable total) {
-            reads.expectLeaders(below, total, (int) count);
-        }
+        new CutGroups(reads).first(input, saturatedSum(limit.count(), limit.offset()));
         return input;
     }
 
-    private boolean mergesShards(Aggregation groups) {
-        return groups.groupingSets().isEmpty()
-                && Narrowing.canIdentify(groups.keys())
-                && reads.partialOf(groups.input())
-                        .filter(read -> !read.isOneShard()
-                                && read.query().getOutputsCount()
-                                        == groups.keys().size())
-                        .isPresent();
-    }
-
-    private Optional<Relation> aggregation(Aggregation aggregation, Pipeline input) {
+    private Optional<Relation> aggregation(Aggregation aggregation, Pipeline input, Set<Variable> needed) {
+        List<Binding> aggregates = aggregation.aggregates().stream()
+                .filter(binding -> needed.contains(binding.variable()))
+                .toList();
         List<Scalar> operands =
                 new ArrayList<>(aggregation.keys().stream().map(Binding::value).toList());
-        aggregation.aggregates().stream()
+        aggregates.stream()
                 .map(Binding::value)
                 .filter(value -> !SplitAggregates.isGrouping(value))
                 .forEach(operands::add);
         if (reads.hasFewRows(input)
                 || !input.canInline(operands)
-                || !aggregation.aggregates().stream()
-                        .allMatch(binding -> SplitAggregates.isMergeable(binding.value()))) {
+                || !aggregates.stream().allMatch(binding -> SplitAggregates.isMergeable(binding.value()))) {
             return Optional.empty();
         }
         var split = new SplitAggregates(reads.variables(), aggregation.keys());
-        List<Binding> results = aggregation.aggregates().stream()
+        List<Binding> results = aggregates.stream()
                 .map(binding -> new Binding(binding.variable(), split.merged(binding.value())))
                 .toList();
         Relation partial =
                 reads.aggregation(input, split.partialKeys(), split.partials().bindings());
-        aggregation.keys().stream()
-                .flatMap(key -> Stream.ofNullable(narrowings.get(key.variable())))
-                .forEach(narrowing -> reads.narrow(partial, narrowing));
-        if (aggregation.groupingSets().isEmpty()
-                && reads.partialOf(partial).filter(Read.Partial::isOneShard).isPresent()
-                && aggregation.aggregates().stream()
-                        .noneMatch(binding -> SplitAggregates.isGrouping(binding.value()))) {
-            return Optional.of(split.overOnePart(partial, results));
-        }
         return Optional.of(split.merges().over(partial, split.mergeKeys(), aggregation.groupingSets(), results));
     }
 

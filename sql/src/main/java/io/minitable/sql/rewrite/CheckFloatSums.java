@@ -1,5 +1,7 @@
 package io.minitable.sql.rewrite;
 
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Fails a sum or an average of doubles that overflows, where the engine would give infinity. Telling that from an
@@ -78,13 +81,19 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow) {
         return (aggregate.name().equals("sum") || aggregate.name().equals("avg"))
                 && aggregate.type().is(PgType.FLOAT8)
                 && aggregate.arguments().getFirst().type().is(PgType.FLOAT8)
-                && !(aggregate.arguments().getFirst() instanceof Scalar.Raw);
+                && !isPower(aggregate.arguments().getFirst());
+    }
+
+    private static boolean isPower(Scalar term) {
+        return term instanceof Scalar.Raw || PlanFunction.POWER.is(term) || PlanFunction.SIZE_POWER.is(term);
     }
 
     private static Scalar infinitiesAmong(Scalar fold) {
         Aggregate sum = functionOf(fold);
-        Scalar isInfinite = new Scalar.Raw("CAST(NOT isfinite({0}) AS INTEGER)", sum.arguments(), SqlType.INTEGER);
-        Aggregate count = Aggregates.call("sum", sum.filter(), SqlType.BIGINT, isInfinite);
+        Scalar isInfinite = Scalars.call("not", PlanFunction.IS_FINITE.call(SqlType.BOOLEAN, sum.arguments()));
+        Aggregate count =
+                Aggregates.countRows(Scalars.and(Stream.concat(Stream.ofNullable(sum.filter()), Stream.of(isInfinite))
+                        .toList()));
         return fold instanceof Window window
                 ? new Window(count, window.partition(), window.order(), window.frame())
                 : count;

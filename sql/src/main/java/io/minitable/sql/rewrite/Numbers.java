@@ -5,6 +5,8 @@ import static io.minitable.sql.value.ValueOrder.exact;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
@@ -85,11 +87,16 @@ public final class Numbers {
     /** The exact square of an integer of up to 32 bits, or of a fixed numeric. */
     public static Scalar square(Scalar value) {
         SqlType type = value.type();
-        SqlType wide = type.isInteger() ? SqlType.BIGINT : SqlType.numeric(SqlType.MAX_DIGITS, type.scale());
-        return new Scalar.Raw(
-                CAST + DuckDbSql.type(wide) + ") * {0}",
-                List.of(value),
-                type.isInteger() ? wide : SqlType.numeric(SqlType.MAX_DIGITS, 2 * type.scale()));
+        if (type.isInteger()) {
+            Scalar wide = Scalars.cast(value, SqlType.BIGINT);
+            return Scalars.call("*", wide, wide);
+        }
+        return PlanFunction.EXACT_PRODUCT.call(SqlType.numeric(SqlType.MAX_DIGITS, 2 * type.scale()), value, value);
+    }
+
+    /** Any number as a double, in a form that can run beside the rows. */
+    public static Scalar asDouble(Scalar number) {
+        return number.type().is(PgType.FLOAT8) ? number : new Scalar.Cast(number, SqlType.DOUBLE);
     }
 
     /** The total, which has overflowed if it is not finite. */
@@ -109,6 +116,18 @@ public final class Numbers {
                         && Stream.of(CAST, TIMES, OR_ZERO, FINITE).anyMatch(raw.template()::startsWith)
                 ? unscaled(raw.arguments().getFirst())
                 : total;
+    }
+
+    /** What the total is times its {@link #unscaled} self. */
+    public static double weightOf(Scalar total) {
+        if (unscaled(total).equals(total)) {
+            return 1;
+        }
+        String template = ((Scalar.Raw) total).template();
+        double own = template.startsWith(TIMES)
+                ? Double.parseDouble(template.substring(TIMES.length()).replace(AS_DOUBLE, ""))
+                : 1;
+        return own * weightOf(total.children().getFirst());
     }
 
     /** The twin of one of the expressions above, unless it would have to round. */

@@ -12,12 +12,9 @@ import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
-import io.minitable.engine.query.GroupCuts;
-import io.minitable.engine.query.PartialSql;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.protocol.CatalogState;
-import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.TailRow;
 import io.minitable.rpc.Messages;
@@ -35,7 +32,9 @@ import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
-import io.minitable.sql.fetch.Rounds;
+import io.minitable.sql.fragment.FragmentSql;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.gather.Rounds;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
@@ -162,7 +161,8 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<List<@Nullable Object>> run(PreparedQuery query, int parts) {
-        Plan plan = query.plan((_, _) -> parts == 1, 1L);
+        Plan plan = query.plan(1L);
+        PlanChecker.check(plan);
         rowsShipped = 0;
         return execute(
                 query,
@@ -235,7 +235,7 @@ final class LocalTables implements AutoCloseable {
                                 .toList(),
                         rows));
             }
-            case Read.Partial partial -> Rounds.fetch(partial, 0, round -> partial(round, parts));
+            case Read.Partial partial -> new Rounds(0, round -> partial(round, parts)).fetch(partial, Long.MAX_VALUE);
         };
     }
 
@@ -247,8 +247,8 @@ final class LocalTables implements AutoCloseable {
         String columns = IntStream.range(0, read.table().schema().columns().size())
                 .mapToObj(i -> "c" + i + ", ")
                 .collect(joining());
-        String groups = leastNeeded(
-                read.query(), PartialSql.select(read.query(), "part AS t(" + columns + "_commit_ts, _hash)"));
+        String sql = FragmentSql.select(
+                Fragments.decode(Fragments.encode(read.fragment())), "part AS t(" + columns + "_commit_ts, _hash)");
         Queue<Feed.Chunk> chunks = new ArrayDeque<>();
         for (int part = 0; part < parts; part++) {
             try (EngineSession session = engine.session()) {
@@ -260,24 +260,22 @@ final class LocalTables implements AutoCloseable {
                                         .toList(),
                                 "BIGINT"),
                         rows.subList(rows.size() * part / parts, rows.size() * (part + 1) / parts));
-                String sql = PartialSql.finish(read.query(), GroupCuts.apply(session, read.query(), groups));
                 RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
                 rowsShipped += batch.getRowCount();
                 chunks.add(new Feed.Chunk.Encoded(batch));
             }
         }
-        return chunks::poll;
-    }
+        return new Feed() {
+            @Override
+            public @Nullable Chunk next() {
+                return chunks.poll();
+            }
 
-    /** Takes the plan at its word, where a shard may keep more groups than it was told are needed. */
-    private static String leastNeeded(PartialQuery query, String groups) {
-        return query.hasFinishNeeds()
-                ? "FROM (%s) QUALIFY p%2$d IS NULL OR rank() OVER (ORDER BY p%2$d DESC NULLS LAST) <= %3$d"
-                        .formatted(
-                                groups,
-                                query.getFinishNeeds().getColumn(),
-                                query.getFinishNeeds().getCount())
-                : groups;
+            @Override
+            public int part() {
+                return parts - chunks.size() - 1;
+            }
+        };
     }
 
     private List<@Nullable Object[]> rows(Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.minitable.engine.query.PartialSql;
-import io.minitable.protocol.PartialQuery;
 import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +140,7 @@ class ProbesTest extends OnCrawlTables {
         Plan plan = plan(sql, "10%");
         assertThat(Probe.allIn(plan.finalQuery())).isEmpty();
         assertThat(PreparedQuery.unprobed(plan.finalQuery())).isEqualTo(plan.finalQuery());
-        assertThat(partials(plan)).noneMatch(query -> query.toString().contains(PartialSql.HASH));
+        assertThat(partials(plan)).noneMatch(query -> query.columnsRead().contains(Columns.HASH));
     }
 
     @Test
@@ -145,8 +148,10 @@ class ProbesTest extends OnCrawlTables {
         String sql = "SELECT avg(n) FROM (SELECT count(*) n FROM docs GROUP BY ok) t";
         Plan plan = plan(sql, "1%");
         assertThat(partials(plan)).singleElement().satisfies(query -> {
-            assertThat(query.getAggregated()).isTrue();
-            assertThat(query.getOutputsList()).hasSize(2).endsWith(PartialSql.hashPart(Probe.PARTS));
+            assertThat(query.aggregated()).isTrue();
+            assertThat(query.outputs())
+                    .hasSize(2)
+                    .endsWith(Scalars.call("&", Columns.HASH, new Constant(Probe.PARTS - 1L, SqlType.BIGINT)));
         });
         Plan whole = plan(sql, "100%");
         assertThat(partials(whole)).isEqualTo(partials(plan));
@@ -154,11 +159,13 @@ class ProbesTest extends OnCrawlTables {
     }
 
     private static Plan plan(String sql, String rate) {
-        return tables.prepare(sql, rate).plan((_, _) -> false, 1L);
+        return tables.prepare(sql, rate).plan(1L);
     }
 
-    private static List<PartialQuery> partials(Plan plan) {
-        return plan.reads().stream().map(read -> ((Read.Partial) read).query()).toList();
+    private static List<Fragment> partials(Plan plan) {
+        return plan.reads().stream()
+                .map(read -> ((Read.Partial) read).fragment())
+                .toList();
     }
 
     @ParameterizedTest

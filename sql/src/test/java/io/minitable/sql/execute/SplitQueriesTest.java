@@ -125,11 +125,11 @@ class SplitQueriesTest extends OnCrawlTables {
             SELECT lang, avg(bytes) FROM docs GROUP BY lang                    | 3 | 18
             SELECT url FROM docs ORDER BY score LIMIT 4                        | 3 | 12
             SELECT count(DISTINCT lang) FROM docs                              | 3 | 18
-            SELECT count(DISTINCT host) FROM docs                              | 1 | 1
-            SELECT host, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 5 | 1 | 5
+            SELECT host, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 1 | 1 | 10
             SELECT stddev(bytes) FROM docs                                     | 3 | 3
-            SELECT stddev(score) FROM docs                                     | 1 | 1
-            SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY bytes) FROM docs | 3 | 400
+            SELECT DISTINCT ON (lang) lang, url FROM docs ORDER BY 1, bytes    | 3 | 18
+            SELECT url, count(*) FROM docs GROUP BY 1 ORDER BY 1 LIMIT 4       | 3 | 12
+            SELECT count(part) FROM docs, unnest(string_to_array(url, '/')) part | 3 | 3
             SELECT bytes, sum(bytes) FROM docs WHERE bytes > 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1 | 2 | 1000
             """)
     void shardsSendNoMoreThanIsNeeded(String sql, int shards, int maxRows) {
@@ -138,18 +138,12 @@ class SplitQueriesTest extends OnCrawlTables {
     }
 
     @Test
-    void aPanelKeepsItsShapeAsItsWindowMoves() {
-        String panel =
-                "SELECT site, count(*) FROM events WHERE site = 2 AND hits > 1 AND at BETWEEN '%s' AND '%s' GROUP BY 1";
-        Read.Partial earlier = (Read.Partial) onlyRead(panel.formatted("2026-01-01", "2026-01-02"), "10%");
-        Read.Partial later = (Read.Partial) onlyRead(panel.formatted("2026-01-01 00:01", "2026-01-02 00:01"), "10%");
-        assertThat(later.query().getWindow().getFromMicros()
-                        - earlier.query().getWindow().getFromMicros())
-                .isEqualTo(60_000_000);
-        assertThat(later.with(later.query().toBuilder()
-                        .setWindow(earlier.query().getWindow())
-                        .build()))
-                .isEqualTo(earlier);
+    void theSameWorkIsAnEqualFragmentWhateverTheQueryCallsIt() {
+        var plain = (Read.Partial) onlyRead("SELECT site, count(*) FROM events WHERE hits > 1 GROUP BY 1", "10%");
+        var nested = (Read.Partial) onlyRead(
+                "SELECT count(*) + 1 FROM (SELECT 1 AS one, hits AS h, site AS s FROM events) e WHERE h > 1 GROUP BY s",
+                "10%");
+        assertThat(nested.fragment()).isEqualTo(plain.fragment());
     }
 
     @ParameterizedTest
@@ -161,15 +155,14 @@ class SplitQueriesTest extends OnCrawlTables {
             })
     void keyReadsNeedNoEngine(String sql) {
         assertThat(onlyRead(sql, null)).isInstanceOf(Read.Rows.class);
-        assertThat(DirectQuery.canRun(
-                        tables.prepare(sql, null).plan((_, _) -> false, null).finalQuery()))
+        assertThat(DirectQuery.canRun(tables.prepare(sql, null).plan(null).finalQuery()))
                 .isTrue();
     }
 
     @Test
     void aKeyOnOneSideOfAJoinIsLookedUpOnBoth() {
         assertThat(tables.prepare("SELECT * FROM docs LEFT JOIN ranks USING (url) WHERE url = 'a'", null)
-                        .plan((_, _) -> false, null)
+                        .plan(null)
                         .reads())
                 .hasSize(2)
                 .allMatch(read -> read instanceof Read.Rows rows && rows.isPoints());
@@ -179,8 +172,7 @@ class SplitQueriesTest extends OnCrawlTables {
     void aPlainPanelNeedsNoEngine() {
         String panel =
                 "SELECT lang, count(*), sum(cost), avg(bytes), max(fetched) FROM docs GROUP BY 1 ORDER BY 2 DESC";
-        assertThat(DirectQuery.canRun(
-                        tables.prepare(panel, "1%").plan((_, _) -> false, 1L).finalQuery()))
+        assertThat(DirectQuery.canRun(tables.prepare(panel, "1%").plan(1L).finalQuery()))
                 .isTrue();
     }
 
@@ -191,7 +183,7 @@ class SplitQueriesTest extends OnCrawlTables {
                 "SELECT lang, sum(CASE WHEN ok THEN cost ELSE 0 END) FROM docs GROUP BY 1 HAVING avg(cost) > 1 ORDER BY avg(bytes)"
             })
     void usualEstimatesCallNoFunctionInJava(String panel) {
-        assertThat(tables.prepare(panel, "1%").plan((_, _) -> false, 1L).toString())
+        assertThat(tables.prepare(panel, "1%").plan(1L).toString())
                 .contains("SUM")
                 .doesNotContain("java_");
     }
@@ -205,7 +197,7 @@ class SplitQueriesTest extends OnCrawlTables {
     }
 
     private static Read onlyRead(String sql, @Nullable String rate) {
-        List<Read> reads = tables.prepare(sql, rate).plan((_, _) -> false, 1L).reads();
+        List<Read> reads = tables.prepare(sql, rate).plan(1L).reads();
         assertThat(reads).hasSize(1);
         return reads.getFirst();
     }

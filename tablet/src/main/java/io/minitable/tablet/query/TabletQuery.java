@@ -5,12 +5,14 @@ import io.minitable.core.TableSchema;
 import io.minitable.engine.RowLayout;
 import io.minitable.engine.RowScan;
 import io.minitable.engine.query.PageSource;
-import io.minitable.engine.query.PartialSql;
 import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.WorkerPage;
 import io.minitable.rpc.Messages;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.FragmentSql;
+import io.minitable.sql.fragment.Fragments;
 import io.minitable.tablet.api.TabletView;
 import org.jspecify.annotations.Nullable;
 
@@ -20,16 +22,19 @@ final class TabletQuery implements PageSource<WorkerSession> {
     private static final long MAX_CHUNK_BYTES = 32L << 20;
 
     private final PartialQuery query;
-    private final RowLayout layout;
+    private final TableSchema schema;
     private final KeyRange keys;
     private final TabletView view;
-    private @Nullable Pieces pieces;
+    private @Nullable Scan scan;
     private boolean chunkHasMore;
     private long chunkBytes;
 
+    /** What is made for the first page, which is not on the loop. */
+    private record Scan(Fragment fragment, RowLayout layout, Pieces pieces) {}
+
     TabletQuery(PartialQuery query, TableSchema schema, KeyRange keys, TabletView view) {
         this.query = query;
-        this.layout = new RowLayout(schema, PartialSql.columnsRead(query)::get);
+        this.schema = schema;
         this.keys = keys.intersection(view.range()).orElseThrow();
         this.view = view;
         // A listing's chunks start small, so that one with a LIMIT reads little.
@@ -38,24 +43,26 @@ final class TabletQuery implements PageSource<WorkerSession> {
 
     @Override
     public QueryPage next(WorkerSession session) {
-        if (pieces == null) {
-            pieces = new Pieces(view, keys, layout);
+        if (scan == null) {
+            Fragment fragment = Fragments.decode(query);
+            var layout = new RowLayout(schema, fragment.positionsRead()::get);
+            scan = new Scan(fragment, layout, new Pieces(view, keys, layout));
         }
-        WorkerPage page = chunkHasMore ? session.nextPage(PAGE_BYTES) : startChunk(session, pieces);
+        WorkerPage page = chunkHasMore ? session.nextPage(PAGE_BYTES) : startChunk(session, scan);
         chunkHasMore = page.getMore();
         return QueryPage.newBuilder()
                 .setKeys(Messages.of(keys))
                 .setReadAt(view.at())
                 .setRows(page.getRows())
-                .setMore(chunkHasMore || !pieces.isUsedUp())
+                .setMore(chunkHasMore || !scan.pieces.isUsedUp())
                 .build();
     }
 
-    private WorkerPage startChunk(WorkerSession session, Pieces unread) {
-        RowScan chunk = layout.scan(unread.take(chunkBytes));
+    private WorkerPage startChunk(WorkerSession session, Scan unread) {
+        RowScan chunk = unread.layout.scan(unread.pieces.take(chunkBytes));
         chunkBytes = Math.min(chunkBytes * 4, MAX_CHUNK_BYTES);
-        return session.isolating(() ->
-                session.query(PartialSql.finish(query, PartialSql.select(query, session.scan(chunk))), PAGE_BYTES));
+        return session.isolating(
+                () -> session.query(FragmentSql.select(unread.fragment, session.scan(chunk)), PAGE_BYTES));
     }
 
     @Override

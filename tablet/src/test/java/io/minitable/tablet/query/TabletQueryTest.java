@@ -15,10 +15,18 @@ import io.minitable.engine.EngineSession;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.engine.worker.WorkerSession;
-import io.minitable.protocol.PartialAggregate;
-import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.rpc.Messages;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragment.Top;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
@@ -40,6 +48,10 @@ class TabletQueryTest {
     private static final TableSchema WRITTEN =
             TableSchema.of(List.of(Column.of("body", ColumnType.TEXT), Column.of("id", ColumnType.BIGINT)), "id");
     private static final TableSchema CURRENT = WRITTEN.withColumn(new Column("added", ColumnType.INTEGER, true, 3));
+
+    private static final Variable BODY = Columns.stored(0, SqlType.TEXT);
+    private static final Variable ID = Columns.stored(1, SqlType.BIGINT);
+    private static final Variable ADDED = Columns.stored(2, SqlType.INTEGER);
 
     private Engine engine;
     private EngineWorkers workers;
@@ -120,8 +132,19 @@ class TabletQueryTest {
         engine.close();
     }
 
-    private List<Object> merged(PartialQuery.Builder query, KeyRange keys, String merge) {
-        try (var pages = new TabletQuery(query.build(), CURRENT, keys, new CountingTablet());
+    private static Fragment listing(Scalar... outputs) {
+        return new Fragment(List.of(), List.of(), List.of(outputs), false, List.of(), List.of(), null);
+    }
+
+    private static Fragment totals(Scalar filter) {
+        List<PartialAggregate> totals = List.of(
+                new PartialAggregate(PartialAggregate.Function.SUM, List.of(ADDED), null),
+                new PartialAggregate(PartialAggregate.Function.MIN, List.of(Columns.COMMIT_TIMESTAMP), null));
+        return new Fragment(List.of(filter), List.of(), List.of(), true, totals, List.of(), null);
+    }
+
+    private List<Object> merged(Fragment query, KeyRange keys, String merge) {
+        try (var pages = new TabletQuery(Fragments.encode(query), CURRENT, keys, new CountingTablet());
                 EngineSession gateway = engine.session()) {
             QueryPage page;
             do {
@@ -129,21 +152,15 @@ class TabletQueryTest {
                 assertThat(Messages.range(page.getKeys())).isEqualTo(new KeyRange(keys.start(), Key.of(ROWS)));
                 gateway.load("pages", page.getRows());
             } while (page.getMore());
-            return List.of(gateway.queryAll("SELECT " + merge + " FROM pages").getFirst());
+            return List.of(gateway.queryAll("SELECT " + merge + " FROM pages AS page(p0"
+                            + (query.results().size() > 1 ? ", p1)" : ")"))
+                    .getFirst());
         }
     }
 
     @Test
     void theAggregatesOfAllChunksAddUpToThoseOfTheKeysAskedFor() {
-        var query = PartialQuery.newBuilder()
-                .setAggregated(true)
-                .setFilter("c1 % 2 = 0")
-                .addAggregates(PartialAggregate.newBuilder()
-                        .setFunction(PartialAggregate.Function.SUM)
-                        .setArgument("\"c2\""))
-                .addAggregates(PartialAggregate.newBuilder()
-                        .setFunction(PartialAggregate.Function.MIN)
-                        .setArgument("_commit_ts"));
+        var query = totals(Scalars.call("=", Scalars.call("%", ID, Scalars.integer(2)), Scalars.integer(0)));
 
         assertThat(merged(query, new KeyRange(Key.of(1000L), Key.EMPTY), "count(*) > 1, sum(p0)::BIGINT, min(p1)"))
                 .containsExactly(true, (ROWS - 1000) / 2 * 3, 2000L);
@@ -151,7 +168,7 @@ class TabletQueryTest {
 
     @Test
     void aListingHasEachRowOnce() {
-        var query = PartialQuery.newBuilder().addOutputs("c1").addOutputs("c0");
+        var query = listing(ID, BODY);
 
         assertThat(merged(query, KeyRange.ALL, "count(*), count(DISTINCT p0), min(length(p1))"))
                 .containsExactly(ROWS, ROWS, (long) BODY_BYTES);
@@ -161,25 +178,22 @@ class TabletQueryTest {
     void aRowThatCannotBeReadFailsTheQueryWithItsOwnError() {
         unreadableId = ROWS - 100;
 
-        assertThatThrownBy(() -> merged(PartialQuery.newBuilder().setAggregated(true), KeyRange.ALL, "sum(p0)"))
+        assertThatThrownBy(() -> merged(totals(Constant.TRUE), KeyRange.ALL, "sum(p0)"))
                 .isInstanceOf(StoreException.class);
-        assertThatThrownBy(() -> merged(PartialQuery.newBuilder().addOutputs("c1"), KeyRange.ALL, "count(*)"))
-                .isInstanceOf(StoreException.class);
+        assertThatThrownBy(() -> merged(listing(ID), KeyRange.ALL, "count(*)")).isInstanceOf(StoreException.class);
     }
 
     @Test
     void anExpressionThatFailsKeepsItsMessage() {
-        var query = PartialQuery.newBuilder().setAggregated(true).setFilter("1 / (c1 - 20000) > 0");
+        Scalar quotient = Scalars.call("/", Scalars.integer(1), Scalars.call("-", ID, Scalars.integer(20_000)));
+        var query = totals(Scalars.call(">", quotient, Scalars.integer(0)));
 
         assertThatThrownBy(() -> merged(query, KeyRange.ALL, "sum(p0)")).hasMessageContaining("division by zero");
     }
 
     @Test
     void theFirstPageReadsOnlyASmallChunk() {
-        var query = PartialQuery.newBuilder()
-                .addOutputs("c1")
-                .setFinish("FROM partial LIMIT 5")
-                .build();
+        var query = Fragments.encode(listing(ID).withTop(new Top(List.of(), List.of(), 5)));
 
         try (var pages = new TabletQuery(query, CURRENT, KeyRange.ALL, new CountingTablet())) {
             assertThat(pages.next(session).getRows().getRowCount()).isEqualTo(5);

@@ -1,8 +1,9 @@
-package io.minitable.sql.execute;
+package io.minitable.sql.fetch;
 
 import io.minitable.core.SqlState;
 import io.minitable.engine.EngineInterval;
 import io.minitable.sql.digits.Recipe;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
@@ -15,13 +16,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the Java values of the engine and those of SQL. */
-final class EngineValues {
+public final class EngineValues {
     private static final MathContext FLOATING_DIGITS = new MathContext(15);
 
     private EngineValues() {}
 
     /** A value that is in SQL's form already is left as it is. */
-    static @Nullable Object toSql(@Nullable Object value, SqlType type) {
+    public static @Nullable Object toSql(@Nullable Object value, SqlType type) {
         return switch (value) {
             case null -> null;
             case Number number -> number(number, type);
@@ -34,6 +35,15 @@ final class EngineValues {
                         .toList();
             default -> value;
         };
+    }
+
+    /** A constant that the engine reads as this very value. */
+    public static Constant exactConstant(@Nullable Object value, SqlType type) {
+        return new Constant(
+                value instanceof Double real && type.isFloatingNumeric()
+                        ? BigDecimal.valueOf(real)
+                        : toSql(value, type),
+                type);
     }
 
     private static Instant instant(LocalDateTime time) {
@@ -68,7 +78,7 @@ final class EngineValues {
         return rounded.scale() < 0 ? rounded.setScale(0) : rounded;
     }
 
-    static @Nullable Object toEngine(@Nullable Object value, SqlType type) {
+    public static @Nullable Object toEngine(@Nullable Object value, SqlType type) {
         return switch (value) {
             case null -> null;
             case BigDecimal decimal when type.isFloatingNumeric() -> decimal.doubleValue();

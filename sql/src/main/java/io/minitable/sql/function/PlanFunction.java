@@ -1,0 +1,107 @@
+package io.minitable.sql.function;
+
+import com.google.common.base.Preconditions;
+import io.minitable.engine.function.JavaFunction;
+import io.minitable.engine.function.Recipes;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/**
+ * The functions that rewrites put into expressions which may run beside the rows. Users cannot call them. Each is NULL
+ * if an argument is, and its {@code Call} has the constant's name, in lower case, with spaces and after "plan ".
+ */
+@SuppressWarnings("ImmutableEnumChecker") // Its lambdas have no state.
+public enum PlanFunction {
+    /** Of a double. */
+    IS_FINITE("isfinite({0})"),
+    /** A double to a constant power. Like the next four, it overflows to infinity without an error. */
+    POWER("pow({0}, {1})"),
+    /** The size of a double to a constant power, which may be 0; and 0 for 0. */
+    SIZE_POWER("CASE WHEN {0} = 0 THEN 0 ELSE pow(abs({0}), {1}) END"),
+    DISTANCE("abs({0} - {1})"),
+    SUM("({0} + {1})"),
+    PRODUCT("({0} * {1})"),
+    QUOTIENT("\"/\"({0}, {1})"),
+    /** The product of two exact numbers, in up to 38 digits. */
+    EXACT_PRODUCT(call -> call.fill(Literals.cast(
+                    "{0}",
+                    SqlType.numeric(SqlType.MAX_DIGITS, call.argument(0).type().scale()))
+            + " * {1}")),
+    /** How far a double lies from the nearest whole or half unit of a constant decimal place. */
+    ROUNDING_GAP(call -> {
+        int digits = (Integer) call.constant(1);
+        String halves = "({0} * 2e" + digits + ")";
+        return call.fill("(abs(" + halves + " - round(" + halves + ")) * 5e" + (-digits - 1) + ")");
+    }),
+    /** A comparison of two floating numerics as plain doubles. Its operator is the third argument. */
+    COMPARE_DOUBLES(call -> call.fill("({0} " + comparison(call.text(2)) + " {1})")),
+    /** The first argument, or an error if its size is not below the second. */
+    CERTAIN_BELOW("CASE WHEN abs({0}) >= {1} THEN "
+            + Template.error(
+                    "22003",
+                    "a numeric that is computed in floating point has only 15 digits: round it to fewer, or cast it to float8")
+            + " ELSE {0} END"),
+    /** The power of two to a multiple of one part in the second argument that lies just beyond a double. */
+    OUTER_EDGE("CASE WHEN {0} = 0 THEN 0 ELSE sign({0}) * pow(2, ceil({1} * log2(abs({0}))) / {1}) END"),
+    /** A bigint that stands for the arguments' texts: half of their MD5. The engine's own hash has regular collisions. */
+    FINGERPRINT(call -> {
+        List<String> texts =
+                call.sql().stream().map(sql -> Literals.cast(sql, SqlType.TEXT)).toList();
+        String text = texts.size() == 1 ? texts.getFirst() : Literals.cast(texts.toString(), SqlType.TEXT);
+        return "CAST(md5_number(" + text + ") >> 64 AS HUGEINT) - 9223372036854775808";
+    }),
+    /** For a number and a constant: {@code ValueCounts.code((double) number) >> constant}. */
+    VALUE_BUCKET(call -> "(" + Template.fill(PlanFunction.DOUBLE_CODE, call.fill("CAST({0} AS DOUBLE)")) + " >> "
+            + call.sql().getLast() + ")"),
+    /** A text that is equal and sorts as a {@code jsonb} does. */
+    JSONB_KEY(JavaFunction.JSONB_KEY.sql("{0}")),
+    /** The {@linkplain Recipes recipe} of an exact number. */
+    RECIPE_OF("CAST({0} AS VARCHAR)"),
+    RECIPE_SEQUENCE(call -> "(" + call.join(" || '" + Recipes.SEPARATOR + "' || ") + ")"),
+    RECIPE_VALUE(call -> call.fill(Literals.cast(JavaFunction.NUMERIC.sql("{0}"), call.type()))),
+    RECIPE_SCALE(JavaFunction.NUMERIC_SCALE.sql("{0}")),
+    RECIPE_KEY(JavaFunction.NUMERIC_KEY.sql("{0}"));
+
+    /** A template for the bigint that is equal and sorts as a double does. */
+    public static final String DOUBLE_CODE = "CASE WHEN isnan({0}) THEN 9221120237041090560 WHEN {0} < 0"
+            + " THEN -1 - CAST(CAST(-{0} AS BIT) AS BIGINT) ELSE CAST(CAST(abs({0}) AS BIT) AS BIGINT) END";
+
+    private final String callName = "plan " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    private final Function<Invocation, String> sql;
+
+    PlanFunction(String template) {
+        this(call -> call.fill(template));
+    }
+
+    PlanFunction(Function<Invocation, String> sql) {
+        this.sql = sql;
+    }
+
+    private static String comparison(String operator) {
+        Preconditions.checkArgument(Comparisons.isComparison(operator), operator);
+        return operator;
+    }
+
+    static void register(Registry registry) {
+        for (PlanFunction function : values()) {
+            registry.define(function.callName + "(any...) $0", function.sql);
+        }
+    }
+
+    public Call call(SqlType type, Scalar... arguments) {
+        return call(type, List.of(arguments));
+    }
+
+    public Call call(SqlType type, List<Scalar> arguments) {
+        return new Call(callName, arguments, type);
+    }
+
+    /** Whether the expression is a call of this function. */
+    public boolean is(Scalar scalar) {
+        return scalar instanceof Call call && call.name().equals(callName);
+    }
+}
