@@ -14,8 +14,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBPreparedStatement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +32,16 @@ public final class EngineSession implements QuerySession {
     private static final int MAX_ROLLBACK_ATTEMPTS = 100;
     private static final Duration ROLLBACK_PAUSE = Duration.ofMillis(20);
 
+    private static final AtomicLong LAST_NUMBER = new AtomicLong();
+
+    /** No other session has it. */
+    final long number = LAST_NUMBER.incrementAndGet();
+
     private final DuckDBConnection connection;
     private final Interrupter interrupter;
     private final Set<String> relations = new HashSet<>();
     private boolean inTransaction;
-    private @Nullable PreparedStatement prepared;
+    private @Nullable DuckDBPreparedStatement prepared;
 
     /** A call into the driver. */
     interface Call<T extends @Nullable Object> {
@@ -127,13 +136,29 @@ public final class EngineSession implements QuerySession {
     /** As {@link #query}, but the plan is kept. So a session must be given the same SQL each time. */
     ResultCursor queryPrepared(String sql, List<@Nullable Object> parameters) {
         return query(sql, parameters, () -> {
-            if (prepared == null) {
-                prepared = connection.prepareStatement(sql);
-            }
-            bind(prepared, parameters);
-            ResultSet results = prepared.executeQuery();
+            bind(prepared(sql), parameters);
+            ResultSet results = prepared(sql).executeQuery();
             return new ResultCursor(this, results, results::close);
         });
+    }
+
+    /** As {@link #queryPrepared}, but gives whole chunks. A failure after the first only ends them early. */
+    void readChunks(String sql, Consumer<DuckDBDataChunkReader> reader) {
+        call(() -> {
+            try (DuckDBChunkedResult chunks = prepared(sql).query()) {
+                while (chunks.nextChunk()) {
+                    reader.accept(chunks.chunk());
+                }
+                return null;
+            }
+        });
+    }
+
+    private DuckDBPreparedStatement prepared(String sql) throws SQLException {
+        if (prepared == null) {
+            prepared = connection.prepare(sql);
+        }
+        return prepared;
     }
 
     /** The DuckDB types of a query's columns, without running it. */

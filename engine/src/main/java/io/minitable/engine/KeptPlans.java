@@ -1,5 +1,6 @@
 package io.minitable.engine;
 
+import io.minitable.protocol.EngineVector;
 import io.minitable.protocol.RowBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the plans of the latest queries over a {@link LoneRow}, since planning one takes several times as long as running
+ * Keeps the plans of the latest queries over a {@link LoneRow} or {@linkplain VectorScans vectors}, since planning one takes several times as long as running
  * it. A plan lives in a session, which one caller borrows at a time. It is found by its whole SQL and reads no table, so
  * it is never out of date. Any thread may borrow.
  */
@@ -83,6 +84,13 @@ public final class KeptPlans {
             }
             hasSucceeded = true;
             return rows;
+        }
+
+        /** Runs an expression, on a loan of its {@linkplain VectorScans.Run#plan plan}. */
+        public EngineVector run(VectorScans.Run expression) {
+            EngineVector result = expression.in(session);
+            hasSucceeded = true;
+            return result;
         }
 
         /** Any thread may cancel, and at any time: a late call does not reach the next borrower. */

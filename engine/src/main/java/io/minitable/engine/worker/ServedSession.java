@@ -8,6 +8,7 @@ import io.minitable.engine.LoneRow;
 import io.minitable.engine.ResultCursor;
 import io.minitable.engine.RowScan;
 import io.minitable.engine.RowScans;
+import io.minitable.engine.VectorScans;
 import io.minitable.protocol.FromWorker;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.ToWorker;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ServedSession {
     private final Engine engine;
     private final RowScans scans;
+    private final VectorScans vectors;
     private final Executor turns;
     private final List<Long> openScans = new ArrayList<>();
     private @Nullable EngineSession session;
@@ -33,9 +35,10 @@ final class ServedSession {
     private @Nullable ResultCursor cursor;
     private boolean isClosed;
 
-    ServedSession(Engine engine, RowScans scans, Executor turns) {
+    ServedSession(Engine engine, RowScans scans, VectorScans vectors, Executor turns) {
         this.engine = engine;
         this.scans = scans;
+        this.vectors = vectors;
         this.turns = turns;
     }
 
@@ -49,6 +52,13 @@ final class ServedSession {
             try (KeptPlans.Loan plan = borrow(call.getSql())) {
                 RowBatch rows = plan.run(LoneRow.of(call.getLoneRow()).orElseThrow());
                 return WorkerPage.newBuilder().setRows(rows).build();
+            }
+        }
+        if (call.hasExpression()) {
+            // A plan that has failed is closed first, since it may still be reading the inputs.
+            try (VectorScans.Run run = vectors.open(call.getExpression());
+                    KeptPlans.Loan plan = borrow(run.plan())) {
+                return WorkerPage.newBuilder().setVector(plan.run(run)).build();
             }
         }
         call.getLoadsList().forEach(load -> session().load(load.getRelation(), load.getRows()));

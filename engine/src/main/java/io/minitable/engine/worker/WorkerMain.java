@@ -7,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.RowScans;
+import io.minitable.engine.VectorScans;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Failure;
 import io.minitable.protocol.FromWorker;
@@ -43,6 +44,7 @@ public final class WorkerMain {
     private final Pipe<ToWorker> node;
     private final Engine engine;
     private final RowScans scans;
+    private final VectorScans vectors;
     private final long maxPageBytes;
     private final MemoryCap cap;
     private final ThreadPoolExecutor threads;
@@ -56,6 +58,7 @@ public final class WorkerMain {
         this.engine = engine;
         this.scans = new RowScans(engine);
         this.maxPageBytes = maxPageBytes(memoryBytes);
+        this.vectors = new VectorScans(engine, maxPageBytes);
         this.threads = new ThreadPoolExecutor(
                 0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), this::newThread);
         this.cap = new MemoryCap(2 * memoryBytes + SLACK_BYTES);
@@ -115,7 +118,9 @@ public final class WorkerMain {
             switch (message.getKindCase()) {
                 case CALL -> {
                     ServedSession session = sessions.computeIfAbsent(
-                            id, _ -> new ServedSession(engine, scans, MoreExecutors.newSequentialExecutor(threads)));
+                            id,
+                            _ -> new ServedSession(
+                                    engine, scans, vectors, MoreExecutors.newSequentialExecutor(threads)));
                     session.inTurn(() -> send(answer(session, message.getCall()).setId(id)));
                 }
                 case CLOSE -> Optional.ofNullable(sessions.remove(id)).ifPresent(ServedSession::close);

@@ -9,10 +9,12 @@ import io.minitable.engine.QuerySession;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowScan;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.EngineVector;
 import io.minitable.protocol.Failure;
 import io.minitable.protocol.FromWorker;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.ToWorker;
+import io.minitable.protocol.VectorExpression;
 import io.minitable.protocol.WorkerPage;
 import java.time.Duration;
 import java.util.HashMap;
@@ -140,6 +142,12 @@ public final class WorkerSession implements QuerySession {
     public List<@Nullable Object[]> queryLoneRow(String sql, RowBatch row) {
         unsent.setSql(sql).setLoneRow(row);
         return RowBatches.values(call().getRows());
+    }
+
+    /** Computes an expression over columns, with a plan that the worker keeps. */
+    public EngineVector evaluate(VectorExpression expression) {
+        unsent.setExpression(expression);
+        return call().getVector();
     }
 
     private Place place() {

@@ -1,0 +1,62 @@
+package io.minitable.sample.derive;
+
+import io.minitable.sample.block.Bitmaps;
+import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.CodedColumn;
+import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.block.Form;
+import io.minitable.sample.block.IntegerColumn;
+import io.minitable.sample.block.WrappedColumns;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a column of words that lie between known bounds. It touches only the rows that it is given. */
+final class ColumnWriter {
+    private final Form form;
+    private final int rowCount;
+    private final long min;
+    private final long max;
+    private final int width;
+    private final MemorySegment memory;
+    private final long[] nulls;
+
+    /** The bounds mean nothing for floats. If {@code min} is above {@code max}, every row is NULL. */
+    ColumnWriter(Form form, int rowCount, long min, long max, SegmentAllocator allocator) {
+        boolean isBounded = form != Form.REAL && form != Form.DOUBLE && min <= max;
+        this.form = form;
+        this.rowCount = rowCount;
+        this.min = isBounded ? min : 0;
+        this.max = isBounded ? max : 0;
+        this.width =
+                form == Form.REAL ? Float.BYTES : form == Form.DOUBLE ? Double.BYTES : widthOf(this.max - this.min);
+        this.memory = allocator.allocate(WrappedColumns.sizeBytes(rowCount, width), Long.BYTES);
+        this.nulls = Bitmaps.none(rowCount);
+    }
+
+    private static int widthOf(long unsignedSpan) {
+        int bytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(unsignedSpan), Byte.SIZE);
+        return bytes <= 2 ? bytes : bytes <= 4 ? 4 : 8;
+    }
+
+    /** Makes a row NULL, and returns the word to write for it. */
+    long nullAt(int row) {
+        Bitmaps.set(nulls, row);
+        return min;
+    }
+
+    /** Writes the first {@code count} words at the rows from position {@code from}. */
+    void write(int[] rows, int from, int count, long[] words) {
+        Words.write(memory, width, min, rows, from, count, words);
+    }
+
+    /** Strings need the dictionary of their codes. */
+    BlockColumn finish(@Nullable Dictionary dictionary) {
+        if (form == Form.REAL || form == Form.DOUBLE) {
+            return WrappedColumns.floats(memory, rowCount, width, nulls);
+        }
+        IntegerColumn words = WrappedColumns.integers(memory, rowCount, width, min, max, nulls);
+        return form == Form.INTEGER ? words : new CodedColumn(words, Objects.requireNonNull(dictionary));
+    }
+}

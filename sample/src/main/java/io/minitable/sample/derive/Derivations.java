@@ -1,0 +1,31 @@
+package io.minitable.sample.derive;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.engine.worker.EngineWorkers;
+
+/** What the queries of one server share. Any thread may use it. */
+public final class Derivations {
+    private final EngineWorkers workers;
+    private final DerivedCache cache;
+    private final Scratch.Pool scratch = new Scratch.Pool();
+    private final Counter evaluated;
+
+    /** Look-up tables are on the heap, and columns and dictionaries in direct memory. The size bounds their sum. */
+    public Derivations(EngineWorkers workers, long cacheBytes, MeterRegistry meters) {
+        this.workers = workers;
+        this.cache = new DerivedCache(cacheBytes);
+        this.evaluated = Counter.builder("minitable.sample.derived.values")
+                .description("Values for which the engine computed an expression")
+                .register(meters);
+        Gauge.builder("minitable.sample.derived.bytes", cache, DerivedCache::sizeBytes)
+                .description("Memory of the cached look-up tables and derived columns")
+                .register(meters);
+    }
+
+    /** It costs nothing until it is given work. */
+    public QueryDeriver open() {
+        return new QueryDeriver(cache, scratch, new Evaluator(workers, evaluated, cache.maxEntryBytes()));
+    }
+}

@@ -1,0 +1,187 @@
+package io.minitable.sample.derive;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Counter;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.engine.worker.WorkerSession;
+import io.minitable.protocol.EngineVector;
+import io.minitable.protocol.VectorExpression;
+import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.scan.Unsupported;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's calls to the engine. Several threads make them at once, and any thread may cancel them.
+ *
+ * <p>The engine fails a whole call for one value, so a call that fails is halved until that value is found. A query with
+ * many such values is left to the engine, which meets only those that matter.
+ */
+final class Evaluator {
+    /** How often a query that waits for another's work looks whether it was cancelled. */
+    static final Duration WAIT_STEP = Duration.ofMillis(20);
+
+    /** Enough that a call's own cost is small, and too little to be a huge object on the heap. */
+    private static final int CALL_BYTES = 400 << 10;
+
+    private static final int MAX_CALL_ROWS = 32 << 10;
+
+    /** With the largest values that a row may have, a call overshoots its size by this many megabytes. */
+    private static final int STEP_ROWS = 16;
+
+    private static final int MAX_FAILED_CALLS = 200;
+
+    /** The classes of SQLSTATE that say nothing about a value: a lack of resources, a cancellation, a broken system. */
+    private static final Set<String> NOT_OF_A_VALUE = Set.of("53", "57", "58");
+
+    private final EngineWorkers workers;
+    private final Counter evaluated;
+    private final long maxStringBytes;
+    private final Set<WorkerSession> running = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger failedCalls = new AtomicInteger();
+    private volatile @Nullable MinitableException cancelled;
+
+    Evaluator(EngineWorkers workers, Counter evaluated, long maxStringBytes) {
+        this.workers = workers;
+        this.evaluated = evaluated;
+        this.maxStringBytes = maxStringBytes;
+    }
+
+    /** The outcome for each of the rows, with strings as codes in the dictionary. */
+    Outcomes evaluate(Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings) {
+        var job = new Job(derivation, inputs, rows, strings, true);
+        job.run(0, rows.length);
+        return job.outcomes;
+    }
+
+    /** As {@link #evaluate}, but empty if any row fails. */
+    Optional<Outcomes> attempt(Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings) {
+        var job = new Job(derivation, inputs, rows, strings, false);
+        try {
+            return job.run(0, rows.length) ? Optional.of(job.outcomes) : Optional.empty();
+        } catch (Unsupported tooLarge) {
+            return Optional.empty();
+        }
+    }
+
+    private final class Job {
+        private final Derivation derivation;
+        private final List<InputVector> inputs;
+        private final int[] rows;
+        private final boolean findsFailures;
+        private final Outcomes outcomes;
+
+        Job(Derivation derivation, List<BlockColumn> columns, int[] rows, Dictionary strings, boolean findsFailures) {
+            this.derivation = derivation;
+            this.rows = rows;
+            this.findsFailures = findsFailures;
+            this.outcomes = new Outcomes(rows.length, derivation.result, strings);
+            this.inputs = IntStream.range(0, columns.size())
+                    .mapToObj(i -> new InputVector(
+                            derivation.inputs.get(i), columns.get(i), Math.min(rows.length, MAX_CALL_ROWS)))
+                    .toList();
+        }
+
+        /** Returns whether every position in the range got its outcome. */
+        boolean run(int from, int to) {
+            for (int start = from; start < to; ) {
+                int end = gather(start, Math.min(to, start + MAX_CALL_ROWS));
+                try {
+                    outcomes.add(start, end - start, call(request(end - start)));
+                } catch (MinitableException failure) {
+                    throwIfCancelled();
+                    if (!findsFailures) {
+                        return false;
+                    }
+                    findFailures(start, end, failure);
+                }
+                if (outcomes.stringBytes() > maxStringBytes) {
+                    throw new Unsupported("long results");
+                }
+                start = end;
+            }
+            return true;
+        }
+
+        private int gather(int from, int to) {
+            int end = from;
+            for (int bytes = 0; end < to && bytes < CALL_BYTES; ) {
+                int count = Math.min(STEP_ROWS, to - end);
+                bytes = 0;
+                for (int i = 0; i < inputs.size(); i++) {
+                    inputs.get(i).add(rows, end, count);
+                    bytes += inputs.get(i).sizeBytes();
+                }
+                end += count;
+            }
+            return end;
+        }
+
+        private VectorExpression request(int rowCount) {
+            var request = VectorExpression.newBuilder().setSql(derivation.sql).setRowCount(rowCount);
+            inputs.forEach(input -> request.addInputs(input.take()));
+            return request.build();
+        }
+
+        private void findFailures(int from, int to, MinitableException failure) {
+            if (failure.is(SqlState.OUT_OF_MEMORY)) {
+                // It may have been spent on a row that the query would not have used.
+                throw new Unsupported("memory for a function");
+            } else if (NOT_OF_A_VALUE.contains(failure.state().code().substring(0, 2))) {
+                throw failure;
+            } else if (failedCalls.incrementAndGet() > MAX_FAILED_CALLS) {
+                throw new Unsupported("many failing values");
+            } else if (to - from == 1) {
+                outcomes.fail(from, failure);
+            } else {
+                int middle = (from + to) >>> 1;
+                run(from, middle);
+                run(middle, to);
+            }
+        }
+    }
+
+    private EngineVector call(VectorExpression request) {
+        evaluated.increment(request.getRowCount());
+        try (WorkerSession session = workers.session()) {
+            running.add(session);
+            try {
+                throwIfCancelled();
+                return session.isolating(() -> session.evaluate(request));
+            } finally {
+                running.remove(session);
+            }
+        }
+    }
+
+    /** Takes a lock that another query may hold while it calls the engine. */
+    void lock(Lock lock) {
+        while (!Uninterruptibles.tryLockUninterruptibly(lock, WAIT_STEP)) {
+            throwIfCancelled();
+        }
+    }
+
+    void cancel(MinitableException reason) {
+        if (cancelled == null) {
+            cancelled = reason;
+        }
+        running.forEach(session -> session.cancel(reason));
+    }
+
+    void throwIfCancelled() {
+        MinitableException reason = cancelled;
+        if (reason != null) {
+            throw reason;
+        }
+    }
+}

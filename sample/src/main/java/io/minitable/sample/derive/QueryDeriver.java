@@ -1,0 +1,104 @@
+package io.minitable.sample.derive;
+
+import io.minitable.core.MinitableException;
+import io.minitable.engine.QuerySession;
+import io.minitable.sample.block.Block;
+import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.scan.Computed;
+import io.minitable.sample.scan.Deriver;
+import io.minitable.sample.scan.Source;
+import io.minitable.sample.scan.Unsupported;
+import io.minitable.sql.fragment.Step;
+import io.minitable.sql.tree.Scalar;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+
+/** One query's deriver, which chooses for each block between a look-up table and a result of the block's own. */
+public final class QueryDeriver implements Deriver, QuerySession {
+    private final DerivedCache cache;
+    private final Scratch.Pool scratch;
+    private final Evaluator evaluator;
+
+    /** So that an expression has one dictionary for the whole query, even if it is evicted meanwhile. */
+    private final Map<Scalar, Derivation> derivations = new ConcurrentHashMap<>();
+
+    QueryDeriver(DerivedCache cache, Scratch.Pool scratch, Evaluator evaluator) {
+        this.cache = cache;
+        this.scratch = scratch;
+        this.evaluator = evaluator;
+    }
+
+    @Override
+    public Source source(Block block) {
+        return new BlockSource(this, block, new Scratch(scratch));
+    }
+
+    @Override
+    public void apply(Step step, Source input, long[] rows, BiConsumer<Source, long[]> output) {
+        throw new Unsupported("an unnest or a join");
+    }
+
+    /** Computes an expression that is not a variable from a source's variables. */
+    Computed compute(Scalar expression, DerivedSource source, long[] wanted) {
+        evaluator.throwIfCancelled();
+        Derivation derivation = derivations.computeIfAbsent(expression, this::derivationOf);
+        List<BlockColumn> inputs = new ArrayList<>();
+        derivation.variables.forEach(variable -> inputs.add(source.variable(variable, wanted)));
+        return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
+    }
+
+    private Derivation derivationOf(Scalar expression) {
+        return cache.get(expression, Derivation.class, () -> new Derivation(expression));
+    }
+
+    private Optional<Computed> lookUp(
+            Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
+        List<Axis> axes = new ArrayList<>();
+        for (int i = 0; i < inputs.size(); i++) {
+            Axis.of(inputs.get(i), derivation.grains.get(i)).ifPresent(axes::add);
+        }
+        if (axes.isEmpty() || axes.size() < inputs.size() || !GrowingTable.fits(axes, cache.maxEntryBytes())) {
+            return Optional.empty();
+        }
+        var key = new GrowingTable.Key(
+                derivation.id, axes.stream().map(Axis::scale).toList());
+        GrowingTable tables = cache.get(key, GrowingTable.class, () -> new GrowingTable(derivation));
+        Runnable resized = () -> resized(derivation, key, tables);
+        return Optional.ofNullable(tables.covering(axes, cache.maxEntryBytes(), resized))
+                .map(table -> table.lookUp(
+                        inputs, new Selection(source.rowCount(), wanted), evaluator, source.scratch, resized));
+    }
+
+    private Computed byRow(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
+        if (inputs.isEmpty()) {
+            throw new Unsupported("a constant that was not folded");
+        }
+        if (source.id() == DerivedSource.PASSING) {
+            return new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes())
+                    .get(inputs, wanted, evaluator, () -> cache.resized(derivation.expression, derivation));
+        }
+        var key = new BlockResult.Key(derivation.id, source.id());
+        BlockResult result = cache.get(
+                key, BlockResult.class, () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes()));
+        return result.get(inputs, wanted, evaluator, () -> resized(derivation, key, result));
+    }
+
+    private void resized(Derivation derivation, Object key, DerivedCache.Entry entry) {
+        cache.resized(key, entry);
+        cache.resized(derivation.expression, derivation);
+    }
+
+    @Override
+    public void cancel(MinitableException reason) {
+        evaluator.cancel(reason);
+    }
+
+    @Override
+    public void close() {
+        cancel();
+    }
+}
