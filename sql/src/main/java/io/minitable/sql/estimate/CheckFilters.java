@@ -1,5 +1,9 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.type.SqlType;
+import java.util.Optional;
+
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.rewrite.Conditions;
@@ -28,7 +32,9 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
             if (shape == Shape.PADDED_ROWS && Padding.isNothing(read)) {
                 shape = Shape.ROWS;
             } else if (kind == Kind.POSITIONAL) {
-                checkPosition(condition);
+                if (skipped(condition).isPresent()) {
+                    throw Refusal.POSITION.error();
+                }
                 shape = Shape.SELECTION;
             } else if (shape.isGroups() && Cuts.keepsLeaders(condition, reader)) {
                 shape = Shape.LEADING_GROUPS;
@@ -45,11 +51,11 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
                             ? Variant.suspect(ThinGroups.doubtedForEachRow(read.scalar(), scaling))
                             : read.scalar());
         }
-        Relation input = rows.relation();
+        Relation input = withSkippedGroupsFilled(conditions);
         if (picksGroups && rows.shape().isGroups()) {
             input = (shape == Shape.GROUPS
-                            ? ThinGroups.picked(rows, Probe.Test.FILLED_IF_TESTED)
-                            : ThinGroups.doubted(rows))
+                            ? ThinGroups.picked(rows.with(input), Probe.Test.FILLED_IF_TESTED)
+                            : ThinGroups.doubted(rows.with(input)))
                     .relation();
         }
         Relation passed =
@@ -64,22 +70,32 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         return condition instanceof Call call && call.name().equals("is null");
     }
 
-    /** The first rows by some order may be listed. A condition that skips rows is an {@code OFFSET}. */
-    private void checkPosition(Scalar condition) {
-        Conditions.comparison(condition)
-                .filter(comparison ->
-                        comparison.operand().type().isInteger() && comparison.constant() instanceof Number)
-                .filter(comparison -> Conditions.unwidened(comparison.operand()) instanceof Variable)
-                .ifPresent(comparison -> {
-                    double place = ((Number) comparison.constant()).doubleValue();
-                    boolean skipsRows = switch (comparison.operator()) {
-                        case "=", ">=" -> place > 1;
-                        case ">", "<>" -> place >= 1;
-                        default -> false;
-                    };
-                    if (skipsRows) {
-                        throw Refusal.POSITION.error();
-                    }
-                });
+    /** Groups that are skipped by their rank must not be thin, or nobody knows how many the source has before the next. */
+    private Relation withSkippedGroupsFilled(List<Scalar> conditions) {
+        Relation groups = reader.input().relation();
+        Variable support = reader.input().support();
+        for (Conditions.Comparison test : conditions.stream().flatMap(condition -> skipped(condition).stream()).toList()) {
+            if (support != null && reader.read(test.operand()).meaning().kind() == Kind.RANK) {
+                Scalar isSkipped = new Scalar.Raw(
+                        "CAST({0} <= {1} AS INTEGER)",
+                        List.of(test.operand(), Numbers.real(((Number) test.constant()).doubleValue())),
+                        SqlType.INTEGER);
+                groups = ThinGroups.filled(Probe.Test.FILLED_IF_TESTED, groups, support, isSkipped);
+            }
+        }
+        return groups;
+    }
+
+    /** The condition, if it is an {@code OFFSET} when its operand is a place in some order. */
+    private static Optional<Conditions.Comparison> skipped(Scalar condition) {
+        return Conditions.comparison(condition)
+                .filter(test -> test.operand().type().isInteger()
+                        && Conditions.unwidened(test.operand()) instanceof Variable
+                        && test.constant() instanceof Number place
+                        && switch (test.operator()) {
+                            case "=", ">=" -> place.doubleValue() > 1;
+                            case ">", "<>" -> place.doubleValue() >= 1;
+                            default -> false;
+                        });
     }
 }

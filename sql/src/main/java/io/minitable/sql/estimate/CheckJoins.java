@@ -46,8 +46,8 @@ record CheckJoins(Estimator estimator) {
                 side.ownColumns().forEach(estimator.scaling()::noteUniform);
             }
         }
-        Lineage left = matched(first, second);
-        Lineage matched = matched(second, first);
+        Lineage left = matched(first, second, join.kind().keepsLeft());
+        Lineage matched = matched(second, first, join.kind().keepsRight());
         Lineage right = left.support() == null && !left.shape().isRows() ? matched : matched.withoutSupport();
         left = right.shape().isRows() ? left.withoutSupport() : left;
         return joined(join, left, right);
@@ -59,11 +59,16 @@ record CheckJoins(Estimator estimator) {
     }
 
     /** Whether a row or a group finds its match depends on the groups of the other side being sampled. */
-    private static Lineage matched(Lineage side, Lineage other) {
+    private static Lineage matched(Lineage side, Lineage other, boolean isKept) {
         return switch (other.shape()) {
             case ROWS, PADDED_ROWS -> ThinGroups.picked(side, Probe.Test.FILLED);
             case GROUPS -> ThinGroups.picked(side, Probe.Test.FILLED_IF_TESTED);
-            case COMPLETE, LEADING_GROUPS, SELECTION -> side;
+            // The totals of thin groups may be added up for the leaders, but their presence says nothing about them.
+            case LEADING_GROUPS ->
+                isKept || side.meanings().values().stream().anyMatch(meaning -> meaning.kind() == Kind.TOTAL)
+                        ? side
+                        : ThinGroups.picked(side, Probe.Test.FILLED_IF_TESTED);
+            case COMPLETE, SELECTION -> side;
         };
     }
 

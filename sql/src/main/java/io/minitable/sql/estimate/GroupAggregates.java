@@ -59,6 +59,14 @@ record GroupAggregates(ScalarReader reader) {
                 && !Set.of("grouping", ScaleAggregates.SAMPLE_ROWS).contains(aggregate.name());
     }
 
+    /** Whether the smallest group counts for as much in it as the largest, as in their number or their median. */
+    boolean weighsGroupsAlike(Aggregate aggregate) {
+        return !aggregate.name().equals("sum")
+                && !aggregate.distinct()
+                && !(aggregate.name().equals("max") && kindOf(aggregate) == Kind.TOTAL)
+                && !Scalars.contains(aggregate, part -> !(part instanceof Aggregate) && kindOf(part) == Kind.RANK);
+    }
+
     /** Whether the expression tests an estimate other than by a cut, and so picks among the groups. */
     boolean picks(Scalar value) {
         return Scalars.contains(

@@ -1,5 +1,11 @@
 package io.minitable.sql.estimate;
 
+import java.util.function.Function;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -32,30 +38,32 @@ import org.jspecify.annotations.Nullable;
  */
 public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals, List<Scalar> statistics) {
     /** How many parts the hashes of a probed sample are split into. */
-    public static final int PARTS = 2;
+    public static final int PARTS = Variant.PARTS;
 
     private static final String MARKER = "minitable_probe";
 
     /** Bounds the size of a summary. Rows that share a bucket are compared together. */
     private static final int BUCKETS = 16_384;
 
-    private static final Variant FIRST_HALF = new Variant(PARTS, 0b01, Variant.Doubt.NONE);
-    private static final Variant SECOND_HALF = new Variant(PARTS, 0b10, Variant.Doubt.NONE);
+    private static final List<Variant> OTHER_HALVES =
+            List.of(Variant.EVEN_PARTS, Variant.ODD_PARTS, Variant.OUTER_PARTS, Variant.INNER_PARTS);
 
     /** What is asked of the rows. */
     enum Test {
         /** Aggregates stay the same with every doubt, and on each half of the sample. */
-        STABLE_AGGREGATES(new Variant(1, 1, Variant.Doubt.ABSENCE), FIRST_HALF, SECOND_HALF),
+        STABLE_AGGREGATES(Variant.SKEPTICAL, Variant.FIRST_HALF, Variant.SECOND_HALF),
         /** Values that are only listed stay the same without thin groups, and on each half. */
-        STABLE_VALUES(new Variant(1, 1, Variant.Doubt.THIN_GROUPS), FIRST_HALF, SECOND_HALF),
+        STABLE_VALUES(Variant.WITHOUT_THIN_GROUPS, Variant.FIRST_HALF, Variant.SECOND_HALF),
         /** A listing has the same rows without thin groups. */
-        STABLE_LISTING(new Variant(1, 1, Variant.Doubt.THIN_GROUPS)),
-        /** There are groups, and few of the sampled rows lie in thin ones. */
+        STABLE_LISTING(Variant.WITHOUT_THIN_GROUPS),
+        /** Few of the sampled rows lie in thin groups. */
         FILLED,
         /** The same, but it is only asked of groups that are under one of the tests of stability. */
         FILLED_IF_TESTED,
         /** There are groups. */
         NOT_EMPTY,
+        /** The same, under a test of stability. */
+        NOT_EMPTY_IF_TESTED,
         /** A lookup of many keys found enough of them to be scaled. */
         ENOUGH_KEYS;
 
@@ -121,7 +129,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         if (probe.isPresent() && !probe.get().test.others.isEmpty()) {
             return relation;
         }
-        if (probe.isPresent() && probe.get().test == Test.FILLED_IF_TESTED) {
+        if (probe.isPresent() && Set.of(Test.FILLED_IF_TESTED, Test.NOT_EMPTY_IF_TESTED).contains(probe.get().test)) {
             return pruned(probe.get().rows);
         }
         return Variant.WHOLE.fill(Trees.mapChildren(relation, Probe::pruned));
@@ -151,58 +159,51 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                 "the estimates are the same without thin groups, and on each half of the sample";
             case STABLE_LISTING -> "the same rows are listed without thin groups";
             case FILLED, FILLED_IF_TESTED -> "few sampled rows are in thin groups";
-            case NOT_EMPTY -> "some group is sampled";
+            case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
             case ENOUGH_KEYS -> "enough of the keys are sampled";
         };
     }
 
+    /** Whether there is a doubt anywhere, tested or not. */
+    static boolean hasDoubts(Relation relation) {
+        return !Variant.WHOLE.apply(relation).equals(Variant.SKEPTICAL.apply(relation));
+    }
+
     boolean comparesHalves() {
-        return test.others.contains(FIRST_HALF);
+        return test.others.stream().anyMatch(Variant::isHalf);
     }
 
-    /** The {@link Summary summaries} of all the variants that the test needs, in one query. */
-    public Relation summaries(Variables variables) {
-        List<Variant> variants =
-                Stream.concat(Stream.of(Variant.WHOLE), test.others.stream()).toList();
-        return IntStream.range(0, variants.size())
-                .mapToObj(i -> variants.get(i).apply(summary(i, variables)))
-                .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, left.columns()))
-                .orElseThrow();
+    /** Why the query must be refused, if it must. The engine runs a query on the reads, and gives its rows. */
+    public Optional<Refusal> judge(Variables variables, Function<Relation, List<@Nullable Object[]>> engine) {
+        Function<List<Variant>, List<Summary>> summarize = variants -> {
+            List<@Nullable Object[]> summaries = engine.apply(variants.stream()
+                    .map(variant -> variant.apply(summary(variant, variables)))
+                    .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, left.columns()))
+                    .orElseThrow());
+            return variants.stream().map(variant -> Summary.of(summaries, variant)).toList();
+        };
+        List<Summary> summaries = summarize.apply(Trees.append(test.others, Variant.WHOLE));
+        Summary whole = summaries.getLast();
+        return switch (test) {
+            case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
+            case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);
+            case ENOUGH_KEYS -> Optional.of(Refusal.KEY_OUTSIDE_SAMPLE).filter(_ -> whole.total(0) < ThinGroups.ROWS);
+            case STABLE_AGGREGATES, STABLE_VALUES, STABLE_LISTING ->
+                new Stability(whole, totals.size(), statistics.size())
+                        .judge(summaries.getFirst(), summaries.subList(1, summaries.size() - 1), () -> summarize.apply(OTHER_HALVES));
+        };
     }
 
-    private Relation summary(int variant, Variables variables) {
+    private Relation summary(Variant variant, Variables variables) {
         List<Binding> values = new ArrayList<>();
         totals.forEach(total -> values.add(variables.bind("total", fold("sum", total))));
         statistics.forEach(statistic -> values.add(variables.bind("statistic", fold("avg", statistic))));
         List<Binding> keys =
-                List.of(variables.bind("variant", Scalars.integer(variant)), variables.bind("bucket", bucket));
+                List.of(variables.bind("variant", Scalars.integer(variant.ordinal())), variables.bind("bucket", bucket));
         return new Aggregation(rows, keys, List.of(), values);
     }
 
     private static Scalar fold(String function, Scalar value) {
         return new Scalar.Raw(function + "(CAST({0} AS DOUBLE))", List.of(value), SqlType.DOUBLE);
-    }
-
-    /** Why the query must be refused, given the rows of the {@link #summaries}. */
-    public Optional<Refusal> judge(List<@Nullable Object[]> summaries) {
-        Summary whole = Summary.of(summaries, 0);
-        return switch (test) {
-            case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
-            case NOT_EMPTY -> Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);
-            case ENOUGH_KEYS -> Optional.of(Refusal.KEY_OUTSIDE_SAMPLE).filter(_ -> whole.total(0) < ThinGroups.ROWS);
-            case STABLE_AGGREGATES, STABLE_VALUES, STABLE_LISTING ->
-                IntStream.range(0, totals.size() + statistics.size())
-                        .mapToObj(column -> judge(new Stability(whole, column, column < totals.size()), summaries))
-                        .flatMap(Optional::stream)
-                        .findFirst();
-        };
-    }
-
-    private Optional<Refusal> judge(Stability column, List<@Nullable Object[]> summaries) {
-        if (column.movesIn(Summary.of(summaries, 1))) {
-            return Optional.of(Refusal.THIN_GROUPS);
-        }
-        return Optional.of(Refusal.DRIFT)
-                .filter(_ -> comparesHalves() && column.driftsIn(Summary.of(summaries, 2), Summary.of(summaries, 3)));
     }
 }

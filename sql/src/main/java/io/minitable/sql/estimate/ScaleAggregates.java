@@ -48,6 +48,7 @@ final class ScaleAggregates {
 
     private boolean dependsOnGrouping;
     private boolean picksGroups;
+    private boolean weighsGroupsAlike;
 
     ScaleAggregates(Scaling scaling, ScalarReader reader) {
         this.scaling = scaling;
@@ -154,6 +155,7 @@ final class ScaleAggregates {
         if (isOfGroups && (isOfRows || ofGroups.dependsOnGrouping(written))) {
             dependsOnGrouping = true;
             picksGroups |= ofGroups.picks(written);
+            weighsGroupsAlike |= ofGroups.weighsGroupsAlike(written);
             aggregate = (Aggregate) ThinGroups.doubtedForEachRow(aggregate, scaling);
             aggregate = isOfRows ? aggregate : ofGroups.withAbsenceDoubted(aggregate);
         }
@@ -236,8 +238,12 @@ final class ScaleAggregates {
             return rows;
         }
         Lineage groups = input.with(rows);
-        if (input.shape() == Shape.GROUPS && !picksGroups && !Probe.hasUntested(rows, Variant::isDoubt, _ -> false)) {
-            groups = groups.with(Probe.counting(Probe.Test.NOT_EMPTY, rows));
+        if (input.shape() == Shape.GROUPS && !picksGroups) {
+            groups = groups.with(ThinGroups.present(rows, Probe.Test.NOT_EMPTY));
+        }
+        Variable support = input.support();
+        if (input.shape() == Shape.GROUPS && weighsGroupsAlike && support != null) {
+            groups = groups.with(ThinGroups.withFewStrays(groups.relation(), support, scaling));
         }
         if (input.shape().isGroups()) {
             groups = picksGroups && input.shape() == Shape.GROUPS

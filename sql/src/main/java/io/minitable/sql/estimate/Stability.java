@@ -1,27 +1,60 @@
 package io.minitable.sql.estimate;
 
+import java.util.Arrays;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+import java.util.Map;
+import java.util.Optional;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Judges one column of a result against the same column in other variants. A fair estimate neither rests on thin groups nor
+ * Judges the columns of a result against the same columns in other variants. A fair estimate neither rests on thin groups nor
  * depends on the rate. {@code journal/refusing-by-the-data.md} has the measurements behind the limits.
  *
- * @param isTotal whether the column's values add up, so that a missing row counts as zero
+ * @param totals how many of the first columns add up, so that a missing row counts as zero
+ * @param statistics how many other columns follow
  */
-record Stability(Summary whole, int column, boolean isTotal) {
-    /** The share of a column by which it may move. */
+record Stability(Summary whole, int totals, int statistics) {
+    /** The share of a column that may rest on doubts. */
     static final double TOLERANCE = 0.05;
 
     /** Small rows hardly count in that share, so the rows' own relative changes may only have this mean. */
     private static final double ROW_TOLERANCE = 0.1;
 
-    /** A drift is put down to chance if it is less than this share of the gap between the halves. */
-    private static final double CHANCE = 0.25;
+    /** The share of a column by which it may differ from its mean over halves of the sample. */
+    private static final double DRIFT_TOLERANCE = 0.05;
 
-    boolean movesIn(Summary doubted) {
+    /** A drift this small in one pair of halves makes the other pairs needless. */
+    private static final double NO_DRIFT = 0.005;
+
+    /**
+     * Why the result is no fair estimate.
+     *
+     * @param pair two halves that make up the sample, or none
+     */
+    Optional<Refusal> judge(Summary doubted, List<Summary> pair, Supplier<List<Summary>> otherHalves) {
+        if (columns().anyMatch(column -> moves(column, doubted))) {
+            return Optional.of(Refusal.THIN_GROUPS);
+        }
+        if (pair.isEmpty() || !drifts(pair, NO_DRIFT)) {
+            return Optional.empty();
+        }
+        List<Summary> halves = Stream.concat(pair.stream(), otherHalves.get().stream()).toList();
+        return Optional.of(Refusal.DRIFT).filter(_ -> drifts(halves, DRIFT_TOLERANCE));
+    }
+
+    private IntStream columns() {
+        return IntStream.range(0, totals + statistics);
+    }
+
+    private boolean moves(int column, Summary doubted) {
         Set<Long> buckets = Sets.union(whole.buckets(), doubted.buckets());
         double moved = 0;
         double relative = 0;
@@ -31,44 +64,35 @@ record Stability(Summary whole, int column, boolean isTotal) {
             moved += change;
             relative += change == 0 ? 0 : Math.min(1, change / Math.abs(before));
         }
-        return moved > TOLERANCE * size() || relative > ROW_TOLERANCE * buckets.size();
+        return moved > TOLERANCE * size(column) || relative > ROW_TOLERANCE * buckets.size();
     }
 
-    /** Whether the mean of the two halves, each of which is a sample of half the rate, is not the whole's value. */
-    boolean driftsIn(Summary first, Summary second) {
-        List<Gap> gaps = new ArrayList<>();
-        Gap rest = Gap.of(whole.total(column), first.total(column), second.total(column));
-        for (long bucket : Sets.intersection(whole.buckets(), Sets.intersection(first.buckets(), second.buckets()))) {
-            gaps.add(Gap.of(whole.value(bucket, column), first.value(bucket, column), second.value(bucket, column)));
-            rest = rest.minus(gaps.getLast());
-        }
-        double drift;
-        double noise;
-        if (isTotal) {
-            // Rows that a variant lacks are compared together. A total may also move from one row to another.
-            gaps.add(rest);
-            drift = gaps.stream().mapToDouble(gap -> Math.abs(gap.drift)).sum();
-            noise = gaps.stream().mapToDouble(gap -> Math.abs(gap.noise)).sum();
-        } else {
-            drift = Math.abs(gaps.stream().mapToDouble(Gap::drift).sum());
-            noise = gaps.stream().mapToDouble(Gap::noise).reduce(0, Math::hypot);
-        }
-        return drift > TOLERANCE * size() && drift > CHANCE * noise;
+    private boolean drifts(List<Summary> halves, double tolerance) {
+        return columns().anyMatch(column -> drift(column, halves) > tolerance * size(column));
     }
 
-    private double size() {
+    /**
+     * A total may move from one row to another, so the drifts of its rows do not cancel, and the rows that some half lacks are
+     * compared together. Those of a statistic do cancel, since each has some noise of its own.
+     */
+    private double drift(int column, List<Summary> halves) {
+        double[] drifts = whole.buckets().stream()
+                .filter(bucket -> halves.stream().allMatch(half -> half.buckets().contains(bucket)))
+                .mapToDouble(bucket -> drift(halves, summary -> summary.value(bucket, column)))
+                .toArray();
+        double net = Arrays.stream(drifts).sum();
+        return column < totals
+                ? Arrays.stream(drifts).map(Math::abs).sum() + Math.abs(drift(halves, summary -> summary.total(column)) - net)
+                : Math.abs(net);
+    }
+
+    private double drift(List<Summary> halves, ToDoubleFunction<Summary> value) {
+        return halves.stream().mapToDouble(value).average().orElseThrow() - value.applyAsDouble(whole);
+    }
+
+    private double size(int column) {
         return whole.buckets().stream()
                 .mapToDouble(bucket -> Math.abs(whole.value(bucket, column)))
                 .sum();
-    }
-
-    private record Gap(double drift, double noise) {
-        static Gap of(double whole, double first, double second) {
-            return new Gap((first + second) / 2 - whole, first - second);
-        }
-
-        Gap minus(Gap other) {
-            return new Gap(drift - other.drift, noise - other.noise);
-        }
     }
 }

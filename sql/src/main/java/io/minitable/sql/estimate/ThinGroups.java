@@ -46,9 +46,19 @@ final class ThinGroups {
      */
     static Lineage picked(Lineage groups, Probe.Test test) {
         Variable support = groups.support();
-        return support == null || groups.shape() != Shape.GROUPS
-                ? groups
-                : doubted(groups.with(filled(test, groups.relation(), support, support)));
+        if (support == null || groups.shape() != Shape.GROUPS) {
+            return groups;
+        }
+        Relation present = present(groups.relation(), test == Probe.Test.FILLED ? Probe.Test.NOT_EMPTY : Probe.Test.NOT_EMPTY_IF_TESTED);
+        return doubted(groups.with(filled(test, present, support, support)));
+    }
+
+    /** With no sampled row at all, any number of groups may be missing. Groups that were picked from were asked before. */
+    static Relation present(Relation groups, Probe.Test test) {
+        if (groups instanceof Sort sort) {
+            return new Sort(present(sort.input(), test), sort.keys());
+        }
+        return Probe.hasDoubts(groups) ? groups : Probe.counting(test, groups);
     }
 
     /** Asks that little of the weight is in rows of thin groups. */
@@ -60,9 +70,17 @@ final class ThinGroups {
         return Probe.of(test, rows, List.of(), List.of(weight, thin), List.of()).attached();
     }
 
-    /** Judges what {@link #filled} asks. With no sampled row at all, any number of groups may be missing. */
+    /** A group with one sampled row may stand for as many groups as a row stands for rows, so there must be very few. */
+    static Relation withFewStrays(Relation groups, Scalar support, Scaling scaling) {
+        Scalar weight = new Scalar.Raw(
+                "CASE WHEN {0} = 1 THEN 1 / {1} ELSE 1 END", List.of(support, scaling.fraction()), SqlType.DOUBLE);
+        Scalar strays = new Scalar.Raw("CASE WHEN {0} = 1 THEN {1} END", List.of(support, weight), SqlType.DOUBLE);
+        return Probe.of(Probe.Test.FILLED_IF_TESTED, groups, List.of(), List.of(weight, strays), List.of()).attached();
+    }
+
+    /** Judges what {@link #filled} asks. */
     static boolean areFew(Summary summary) {
-        return summary.total(1) < Stability.TOLERANCE * summary.total(0);
+        return summary.total(1) <= Stability.TOLERANCE * summary.total(0);
     }
 
     /** Doubts the aggregations that a correlated subquery or a lateral join runs for each of its outer rows. */

@@ -12,15 +12,26 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * One way to read a sample: all of it or some of its hash parts, at face value or with doubt. A rewritten query has markers
- * wherever variants differ. They survive planning, so one plan and one read of the shards serve all the variants.
- *
- * @param parts how many parts the hashes are split into, a power of two
- * @param mask a bit for each part that is kept
+ * One way to read a sample: all of it or half, at face value or with doubt. A rewritten query has markers wherever variants
+ * differ. They survive planning, so one plan and one read of the shards serve all the variants.
  */
-public record Variant(int parts, int mask, Doubt doubt) {
-    /** The variant that is the query's answer. */
-    public static final Variant WHOLE = new Variant(1, 1, Doubt.NONE);
+public enum Variant {
+    /** The query's answer. */
+    WHOLE(0b1111),
+    /** Thin groups are left out, or ranked last. */
+    WITHOUT_THIN_GROUPS(0b1111),
+    /** The same, and a group that has no sampled row of some kind is given one. */
+    SKEPTICAL(0b1111),
+    // The six ways to keep two parts out of four. Each is a sample of half the rate.
+    FIRST_HALF(0b0011),
+    SECOND_HALF(0b1100),
+    EVEN_PARTS(0b0101),
+    ODD_PARTS(0b1010),
+    OUTER_PARTS(0b1001),
+    INNER_PARTS(0b0110);
+
+    /** How many parts the hashes of a sample are split into. */
+    static final int PARTS = 4;
 
     private static final String PREFIX = "minitable_variant ";
     private static final String WEIGHTED = PREFIX + "weighted";
@@ -31,21 +42,23 @@ public record Variant(int parts, int mask, Doubt doubt) {
     private static final String BOUND = PREFIX + "bound";
     private static final String SUSPECT = PREFIX + "suspect";
 
-    /** What a variant does not believe. Each includes the one before. */
-    public enum Doubt {
-        NONE,
-        /** Thin groups are left out, or ranked last. */
-        THIN_GROUPS,
-        /** A group that has no sampled row of some kind is given one. */
-        ABSENCE
+    /** A bit for each part that is kept. */
+    private final int parts;
+
+    Variant(int parts) {
+        this.parts = parts;
     }
 
-    /** A scaled total, which a part of the sample scales further. */
+    boolean isHalf() {
+        return Integer.bitCount(parts) < PARTS;
+    }
+
+    /** A scaled total, which half of the sample doubles. */
     static Scalar weighted(Scalar total) {
         return marker(WEIGHTED, total);
     }
 
-    /** The sampled fraction, of which a part of the sample has a share. */
+    /** The sampled fraction, which is halved for half of the sample. */
     static Scalar share(Scalar fraction) {
         return marker(SHARE, fraction);
     }
@@ -113,14 +126,14 @@ public record Variant(int parts, int mask, Doubt doubt) {
             return scalar;
         }
         List<Scalar> arguments = call.arguments();
-        int factor = parts / Integer.bitCount(mask);
+        String replaced = "CASE WHEN {1} THEN {2} ELSE {0} END";
         String template = switch (call.name()) {
-            case WEIGHTED -> factor == 1 ? null : "{0} * " + factor;
-            case BOUND -> factor == 1 ? null : "({1} + ({0} - {1}) / sqrt(" + factor + "))";
-            case SHARE -> factor == 1 ? null : "{0} / " + factor;
-            case INCLUDES -> factor == 1 ? null : "((CAST(" + mask + " AS BIGINT) >> {1}) & 1) = 1";
-            case UNLESS_THIN -> doubt == Doubt.NONE ? null : "CASE WHEN {1} THEN {2} ELSE {0} END";
-            case UNLESS_UNSEEN -> doubt == Doubt.ABSENCE ? "CASE WHEN {1} THEN {2} ELSE {0} END" : null;
+            case WEIGHTED -> isHalf() ? "{0} * 2" : null;
+            case SHARE -> isHalf() ? "{0} / 2" : null;
+            case BOUND -> isHalf() ? "({1} + ({0} - {1}) / sqrt(2))" : null;
+            case INCLUDES -> isHalf() ? "((CAST(" + parts + " AS BIGINT) >> {1}) & 1) = 1" : null;
+            case UNLESS_THIN -> this == WITHOUT_THIN_GROUPS || this == SKEPTICAL ? replaced : null;
+            case UNLESS_UNSEEN -> this == SKEPTICAL ? replaced : null;
             default -> null;
         };
         return template == null ? arguments.getFirst() : new Scalar.Raw(template, arguments, call.type());

@@ -5,6 +5,11 @@
  * aggregated. To know where that is, and whether the result would mean anything, each relation gets a lineage: what its
  * rows stand for, which of its columns are the sampled key, and which are estimates already.
  *
+ * <p>Some questions are refused by their shape, such as claims that a row is absent. Others are fair if the groups are well
+ * filled. Wherever an estimate picks among groups, the rewrite leaves a marker of doubt, and an aggregate above such a marker
+ * gets a {@link io.minitable.sql.estimate.Probe probe}, which compares it between {@link io.minitable.sql.estimate.Variant
+ * variants} of the sample when the query runs. Markers that no probe covers are taken out again.
+ *
  * <p>The bounds of a sum or an average also ask for a {@link io.minitable.sql.estimate.Survey survey} of their table. Such a
  * query is rewritten twice: first to learn what it asks, and again with the answers as constants.
  */

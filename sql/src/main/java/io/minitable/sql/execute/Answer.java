@@ -94,7 +94,7 @@ final class Answer implements QueryResult {
                     new Notice(
                             false,
                             which + " on fewer than " + FEW_ROWS
-                                    + " sampled rows; see minitable_sample_rows(), minitable_low() and minitable_high(), or use a larger sample"));
+                                    + " sampled rows, and rarer groups may be missing; see minitable_sample_rows(), minitable_low() and minitable_high(), or use a larger sample"));
         }
     }
 

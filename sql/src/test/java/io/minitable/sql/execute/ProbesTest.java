@@ -86,6 +86,8 @@ class ProbesTest extends OnCrawlTables {
             SELECT count(*) FROM (SELECT score, avg(score) OVER (PARTITION BY fetched) m FROM docs) t WHERE score > m
             SELECT code FROM langs WHERE (SELECT sum(bytes) FROM docs WHERE lang = code AND score < 0.5) < 100000000
             SELECT host, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 10 OFFSET 100
+            SELECT max(n) FROM (SELECT count(*) n, row_number() OVER (ORDER BY count(*) DESC) k FROM docs GROUP BY host) t WHERE k > 300
+            SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FROM (SELECT count(*) n FROM docs GROUP BY CASE WHEN score < 0.2 THEN url ELSE (ok OR true)::text END) t
             SELECT EXISTS (SELECT FROM docs WHERE score > 64)
             SELECT count(*) FROM docs WHERE NOT EXISTS (SELECT FROM docs WHERE score > 64)
             SELECT code FROM langs WHERE code IN (SELECT lang FROM docs)
