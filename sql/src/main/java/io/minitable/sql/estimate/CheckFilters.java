@@ -1,18 +1,17 @@
 package io.minitable.sql.estimate;
 
-import io.minitable.sql.rewrite.Numbers;
-import io.minitable.sql.type.SqlType;
-import java.util.Optional;
-
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Decides what the rows that pass some conditions stand for, and casts doubt on conditions that use estimates. */
 record CheckFilters(Scaling scaling, ScalarReader reader) {
@@ -74,7 +73,9 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
     private Relation withSkippedGroupsFilled(List<Scalar> conditions) {
         Relation groups = reader.input().relation();
         Variable support = reader.input().support();
-        for (Conditions.Comparison test : conditions.stream().flatMap(condition -> skipped(condition).stream()).toList()) {
+        for (Conditions.Comparison test : conditions.stream()
+                .flatMap(condition -> skipped(condition).stream())
+                .toList()) {
             if (support != null && reader.read(test.operand()).meaning().kind() == Kind.RANK) {
                 Scalar isSkipped = new Scalar.Raw(
                         "CAST({0} <= {1} AS INTEGER)",

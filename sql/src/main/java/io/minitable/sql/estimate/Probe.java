@@ -1,11 +1,5 @@
 package io.minitable.sql.estimate;
 
-import java.util.function.Function;
-
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Set;
-
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -22,10 +16,11 @@ import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +124,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         if (probe.isPresent() && !probe.get().test.others.isEmpty()) {
             return relation;
         }
-        if (probe.isPresent() && Set.of(Test.FILLED_IF_TESTED, Test.NOT_EMPTY_IF_TESTED).contains(probe.get().test)) {
+        if (probe.isPresent()
+                && Set.of(Test.FILLED_IF_TESTED, Test.NOT_EMPTY_IF_TESTED).contains(probe.get().test)) {
             return pruned(probe.get().rows);
         }
         return Variant.WHOLE.fill(Trees.mapChildren(relation, Probe::pruned));
@@ -180,17 +176,23 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                     .map(variant -> variant.apply(summary(variant, variables)))
                     .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, left.columns()))
                     .orElseThrow());
-            return variants.stream().map(variant -> Summary.of(summaries, variant)).toList();
+            return variants.stream()
+                    .map(variant -> Summary.of(summaries, variant))
+                    .toList();
         };
         List<Summary> summaries = summarize.apply(Trees.append(test.others, Variant.WHOLE));
         Summary whole = summaries.getLast();
         return switch (test) {
             case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
-            case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);
+            case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
+                Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);
             case ENOUGH_KEYS -> Optional.of(Refusal.KEY_OUTSIDE_SAMPLE).filter(_ -> whole.total(0) < ThinGroups.ROWS);
             case STABLE_AGGREGATES, STABLE_VALUES, STABLE_LISTING ->
                 new Stability(whole, totals.size(), statistics.size())
-                        .judge(summaries.getFirst(), summaries.subList(1, summaries.size() - 1), () -> summarize.apply(OTHER_HALVES));
+                        .judge(
+                                summaries.getFirst(),
+                                summaries.subList(1, summaries.size() - 1),
+                                () -> summarize.apply(OTHER_HALVES));
         };
     }
 
@@ -199,7 +201,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         totals.forEach(total -> values.add(variables.bind("total", fold("sum", total))));
         statistics.forEach(statistic -> values.add(variables.bind("statistic", fold("avg", statistic))));
         List<Binding> keys =
-                List.of(variables.bind("variant", Scalars.integer(variant.ordinal())), variables.bind("bucket", bucket));
+                List.of(variables.bind("variant", Constant.text(variant.name())), variables.bind("bucket", bucket));
         return new Aggregation(rows, keys, List.of(), values);
     }
 

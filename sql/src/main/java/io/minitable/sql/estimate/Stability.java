@@ -1,18 +1,14 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-
-import java.util.Map;
-import java.util.Optional;
-
-import com.google.common.collect.Sets;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 
 /**
  * Judges the columns of a result against the same columns in other variants. A fair estimate neither rests on thin groups nor
@@ -46,7 +42,8 @@ record Stability(Summary whole, int totals, int statistics) {
         if (pair.isEmpty() || !drifts(pair, NO_DRIFT)) {
             return Optional.empty();
         }
-        List<Summary> halves = Stream.concat(pair.stream(), otherHalves.get().stream()).toList();
+        List<Summary> halves =
+                Stream.concat(pair.stream(), otherHalves.get().stream()).toList();
         return Optional.of(Refusal.DRIFT).filter(_ -> drifts(halves, DRIFT_TOLERANCE));
     }
 
@@ -77,12 +74,14 @@ record Stability(Summary whole, int totals, int statistics) {
      */
     private double drift(int column, List<Summary> halves) {
         double[] drifts = whole.buckets().stream()
-                .filter(bucket -> halves.stream().allMatch(half -> half.buckets().contains(bucket)))
+                .filter(bucket ->
+                        halves.stream().allMatch(half -> half.buckets().contains(bucket)))
                 .mapToDouble(bucket -> drift(halves, summary -> summary.value(bucket, column)))
                 .toArray();
         double net = Arrays.stream(drifts).sum();
         return column < totals
-                ? Arrays.stream(drifts).map(Math::abs).sum() + Math.abs(drift(halves, summary -> summary.total(column)) - net)
+                ? Arrays.stream(drifts).map(Math::abs).sum()
+                        + Math.abs(drift(halves, summary -> summary.total(column)) - net)
                 : Math.abs(net);
     }
 

@@ -49,7 +49,8 @@ final class ThinGroups {
         if (support == null || groups.shape() != Shape.GROUPS) {
             return groups;
         }
-        Relation present = present(groups.relation(), test == Probe.Test.FILLED ? Probe.Test.NOT_EMPTY : Probe.Test.NOT_EMPTY_IF_TESTED);
+        Relation present = present(
+                groups.relation(), test == Probe.Test.FILLED ? Probe.Test.NOT_EMPTY : Probe.Test.NOT_EMPTY_IF_TESTED);
         return doubted(groups.with(filled(test, present, support, support)));
     }
 
@@ -75,7 +76,8 @@ final class ThinGroups {
         Scalar weight = new Scalar.Raw(
                 "CASE WHEN {0} = 1 THEN 1 / {1} ELSE 1 END", List.of(support, scaling.fraction()), SqlType.DOUBLE);
         Scalar strays = new Scalar.Raw("CASE WHEN {0} = 1 THEN {1} END", List.of(support, weight), SqlType.DOUBLE);
-        return Probe.of(Probe.Test.FILLED_IF_TESTED, groups, List.of(), List.of(weight, strays), List.of()).attached();
+        return Probe.of(Probe.Test.FILLED_IF_TESTED, groups, List.of(), List.of(weight, strays), List.of())
+                .attached();
     }
 
     /** Judges what {@link #filled} asks. */

@@ -25,7 +25,8 @@ final class Probes {
 
     private static Optional<Refusal> judge(Probe probe, PreparedQuery query, Execution execution) {
         try {
-            return probe.judge(query.variables(), summaries -> execution.query(summaries).toList());
+            return probe.judge(
+                    query.variables(), summaries -> execution.query(summaries).toList());
         } catch (MinitableException failure) {
             if (!failure.state().code().matches("(21|22|0A).*")) {
                 throw failure;

@@ -1,5 +1,9 @@
 package io.minitable.sql.execute;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.math.Stats;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import java.nio.file.Path;
@@ -12,17 +16,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import com.google.common.math.Stats;
-import java.util.concurrent.Executors;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Runs generated queries on many independent samples of tables of several shapes. What each would answer if nothing were
@@ -85,14 +85,19 @@ class BiasTest {
             }
         }
         Map<Verdict, Double> answered = new EnumMap<>(Verdict.class);
-        runs.stream().collect(Collectors.groupingBy(Run::verdict, TreeMap::new, Collectors.toList())).forEach((verdict, some) -> {
-            long count = some.stream().filter(Run::isAnswered).count();
-            answered.put(verdict, (double) count / some.size());
-            System.out.printf("%s: %d of %d answered (%.1f%%)%n", verdict, count, some.size(), 100.0 * count / some.size());
-        });
+        runs.stream()
+                .collect(Collectors.groupingBy(Run::verdict, TreeMap::new, Collectors.toList()))
+                .forEach((verdict, some) -> {
+                    long count = some.stream().filter(Run::isAnswered).count();
+                    answered.put(verdict, (double) count / some.size());
+                    System.out.printf(
+                            "%s: %d of %d answered (%.1f%%)%n",
+                            verdict, count, some.size(), 100.0 * count / some.size());
+                });
         String mistakes = runs.stream()
                 .filter(run -> run.verdict == (run.isAnswered ? Verdict.BIASED : Verdict.SAFE_ON_WELL_FILLED_GROUPS))
-                .collect(Collectors.groupingBy(run -> run.verdict + " " + run.description, TreeMap::new, Collectors.counting()))
+                .collect(Collectors.groupingBy(
+                        run -> run.verdict + " " + run.description, TreeMap::new, Collectors.counting()))
                 .entrySet()
                 .stream()
                 .map(mistake -> mistake.getValue() + " times " + mistake.getKey() + "\n")
@@ -103,15 +108,26 @@ class BiasTest {
     }
 
     private static List<Run> runsOn(GroupedRows.Shape shape, Path directory) {
-        var random = new SplittableRandom(SEED * 100 + shape.ordinal());
+        var random = new SplittableRandom(
+                SEED * 100 + List.of(GroupedRows.Shape.values()).indexOf(shape));
         GroupedRows table = GroupedRows.of(shape, random);
-        List<List<int[]>> samples = Stream.generate(() -> table.sample(random)).limit(SAMPLES).toList();
+        List<List<int[]>> samples =
+                Stream.generate(() -> table.sample(random)).limit(SAMPLES).toList();
         try (var tables = new LocalTables(directory)) {
             GroupedRows.store(tables, "source", table.rows(), Rate.WHOLE, random);
             GroupedRows.store(
-                    tables, "common", table.rows().stream().filter(row -> !table.isRare(row) || row[0] == 0).toList(), Rate.WHOLE, random);
-            IntStream.range(0, SAMPLES).forEach(i -> GroupedRows.store(tables, "sample" + i, samples.get(i), table.rate(), random));
-            List<Boolean> lacksRareGroups = samples.stream().map(sample -> sample.stream().noneMatch(table::isRare)).toList();
+                    tables,
+                    "common",
+                    table.rows().stream()
+                            .filter(row -> !table.isRare(row) || row[0] == 0)
+                            .toList(),
+                    Rate.WHOLE,
+                    random);
+            IntStream.range(0, SAMPLES)
+                    .forEach(i -> GroupedRows.store(tables, "sample" + i, samples.get(i), table.rate(), random));
+            List<Boolean> lacksRareGroups = samples.stream()
+                    .map(sample -> sample.stream().noneMatch(table::isRare))
+                    .toList();
             return Stream.generate(new NestedQueries(table, random)::next)
                     .limit(QUERIES)
                     .flatMap(query -> runsOf(query, shape, table, tables, lacksRareGroups))
@@ -120,8 +136,13 @@ class BiasTest {
     }
 
     private static Stream<Run> runsOf(
-            String query, GroupedRows.Shape shape, GroupedRows table, LocalTables tables, List<Boolean> lacksRareGroups) {
-        String scaled = query.replace("#", " * " + Math.round(1 / table.rate().fraction().doubleValue()));
+            String query,
+            GroupedRows.Shape shape,
+            GroupedRows table,
+            LocalTables tables,
+            List<Boolean> lacksRareGroups) {
+        String scaled = query.replace(
+                "#", " * " + Math.round(1 / table.rate().fraction().doubleValue()));
         String plain = query.replace("#", "");
         List<Map<Long, Double>> unchecked = IntStream.range(0, SAMPLES)
                 .mapToObj(i -> numbers(tables.unsplit(scaled.replace("@", "sample" + i))))
@@ -129,14 +150,20 @@ class BiasTest {
         Errors errors = Errors.of(unchecked, numbers(tables.unsplit(plain.replace("@", "source"))));
         boolean isFairWithoutRareGroups = errors.isBiased()
                 && lacksRareGroups.contains(true)
-                && !Errors.of(unchecked, numbers(tables.unsplit(plain.replace("@", "common")))).isBiased();
-        String description = "%s at %s, bias %.2f, deviation %.2f: %s".formatted(shape, table.rate(), errors.bias, errors.deviation, plain);
+                && !Errors.of(unchecked, numbers(tables.unsplit(plain.replace("@", "common"))))
+                        .isBiased();
+        String description = "%s at %s, bias %.2f, deviation %.2f: %s"
+                .formatted(shape, table.rate(), errors.bias, errors.deviation, plain);
         return IntStream.range(0, SAMPLES).mapToObj(i -> {
             Verdict verdict = Verdict.BETWEEN;
             if (errors.isBiased()) {
-                verdict = isFairWithoutRareGroups && lacksRareGroups.get(i) ? Verdict.BIASED_BY_UNSAMPLED_GROUPS : Verdict.BIASED;
+                verdict = isFairWithoutRareGroups && lacksRareGroups.get(i)
+                        ? Verdict.BIASED_BY_UNSAMPLED_GROUPS
+                        : Verdict.BIASED;
             } else if (errors.isSafe()) {
-                verdict = table.isWellFilled() && !NestedQueries.groupsEvents(query) ? Verdict.SAFE_ON_WELL_FILLED_GROUPS : Verdict.SAFE_ON_OTHERS;
+                verdict = table.isWellFilled() && !NestedQueries.groupsEvents(query)
+                        ? Verdict.SAFE_ON_WELL_FILLED_GROUPS
+                        : Verdict.SAFE_ON_OTHERS;
             }
             Optional<Map<Long, Double>> answer = answer(tables, plain.replace("@", "sample" + i), table.rate());
             answer.ifPresent(numbers -> assertThat(Errors.of(List.of(numbers, numbers), unchecked.get(i)).bias)

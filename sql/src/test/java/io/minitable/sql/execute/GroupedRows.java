@@ -9,12 +9,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToDoubleBiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-import java.util.function.ToDoubleBiFunction;
 /**
  * A made-up table whose groups have sizes of some shape, and independent samples of it. Its columns are a group {@code g}, a
  * subgroup {@code s}, an amount {@code v}, a common event {@code e} and a rare one {@code r}.
@@ -68,7 +68,9 @@ record GroupedRows(Rate rate, List<Integer> sizes, List<int[]> rows) {
         double[] weights = IntStream.range(0, shape.groups)
                 .mapToDouble(group -> shape.weight.applyAsDouble(group, random))
                 .toArray();
-        double rowsPerWeight = SAMPLED_ROWS / rate.fraction().doubleValue() / Arrays.stream(weights).sum();
+        double rowsPerWeight = SAMPLED_ROWS
+                / rate.fraction().doubleValue()
+                / Arrays.stream(weights).sum();
         List<Integer> sizes = Arrays.stream(weights)
                 .mapToObj(weight -> (int) Math.max(1, Math.round(weight * rowsPerWeight)))
                 .toList();
@@ -113,7 +115,8 @@ record GroupedRows(Rate rate, List<Integer> sizes, List<int[]> rows) {
         Collections.shuffle(shuffled, random);
         HashBand hashes = keysIn.hashes();
         var keys = IntStream.iterate(0, id -> id + 1)
-                .filter(id -> hashes.contains(SCHEMA.keyOf(rowOf(id, shuffled.getFirst())).hash()))
+                .filter(id -> hashes.contains(
+                        SCHEMA.keyOf(rowOf(id, shuffled.getFirst())).hash()))
                 .iterator();
         tables.create(name, SCHEMA, true, shuffled.stream().map(row -> rowOf(keys.nextInt(), row)));
     }

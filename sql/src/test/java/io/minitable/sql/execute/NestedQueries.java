@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 record NestedQueries(GroupedRows table, RandomGenerator random) {
     private static final String COLUMNS = "g, n, b, m, f, r";
 
-
     /** Whether the query forms groups of events alone, which are not well filled in any of the tables. */
     static boolean groupsEvents(String query) {
         return query.contains("WHERE e = 1") || query.contains("WHERE r = 1");
@@ -23,7 +22,8 @@ record NestedQueries(GroupedRows table, RandomGenerator random) {
         String key = oneOf("0", "0", "g % 2");
         return switch (random.nextInt(10)) {
             case 0 -> "SELECT %s, count(*)# FROM @ WHERE g IN (SELECT g FROM (%s) x) GROUP BY 1".formatted(key, groups);
-            case 1 -> "SELECT %s, count(*)# FROM @ JOIN (%s) x USING (g) WHERE v > 1.2 * m GROUP BY 1".formatted(key, groups);
+            case 1 ->
+                "SELECT %s, count(*)# FROM @ JOIN (%s) x USING (g) WHERE v > 1.2 * m GROUP BY 1".formatted(key, groups);
             case 2 ->
                 "SELECT (k <= %d)::int, sum(n) FROM (SELECT n, row_number() OVER (ORDER BY n DESC, g, b) k FROM (%s) x) y GROUP BY 1"
                         .formatted(rank(), groups);
@@ -49,7 +49,8 @@ record NestedQueries(GroupedRows table, RandomGenerator random) {
             case 7 ->
                 "SELECT %s FROM (SELECT *, row_number() OVER (%s ORDER BY n DESC, g) k FROM (%s) x) y WHERE k %s %d"
                         .formatted(COLUMNS, oneOf("", "PARTITION BY g % 2"), groups, oneOf("<=", ">"), rank());
-            case 8 -> all + "JOIN (SELECT g FROM @ WHERE " + oneOf("s = 1", "e = 1", "r = 1") + " GROUP BY g) y USING (g)";
+            case 8 ->
+                all + "JOIN (SELECT g FROM @ WHERE " + oneOf("s = 1", "e = 1", "r = 1") + " GROUP BY g) y USING (g)";
             case 9 -> "SELECT " + COLUMNS + " FROM (SELECT *, avg(n) OVER () a FROM (" + groups + ") x) y WHERE n > a";
             case 10 ->
                 "SELECT g, top n, b, m, f, r FROM (%s) x JOIN (SELECT g, max(n) top FROM (SELECT g, count(*)# n FROM @ GROUP BY g, s) y GROUP BY g) z USING (g)"
