@@ -137,6 +137,7 @@ The first 400 seeds had 100 with disasters, and 10 of those failed. What they an
 | Samples never became fresh, with every node healthy. | Restored controllers began a lower epoch of the clock, which running nodes ignored. | The leader leaps past a node's epoch. |
 | An age of 0 for an answer that was 22 ms old. | The samples' frontiers were ahead of the restored clock. | No watermark rises above the clock. |
 | An age 6 ms short, in one run of 1,500. | That leap went over the node's lower bound, from a heartbeat that had waited for a leader. | It goes over the node's ceiling. |
+| The same after a force of the controllers, in one seed of 2,400. | The forced controller had missed some raises of the ceiling, and its high epoch hid that. | It leaps over the ceiling of any node from before the force. |
 | A tablet stayed degraded, and a force was refused (9 of 150). | It had gone back to before a move or a split. The controllers ignored its lower version, **deleted its real members as former ones**, and offered to replace its children with empty tablets. | A former member goes only after a present one has shown its copy. Such a tablet is unavailable, and can be forced. |
 
 Three failures were the harness's. Writes went on while the victims were being stopped, after the controllers, so nobody had witnessed them. A table was

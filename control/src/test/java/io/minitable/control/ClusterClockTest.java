@@ -147,6 +147,28 @@ class ClusterClockTest {
         assertThat(clock.lowerBoundMicros()).isGreaterThan(ahead + 5_000_000);
     }
 
+    @Test
+    void aForcedControllerMovesPastTheTimeThatItMissed() {
+        cluster = new VirtualCluster(1, 0);
+        watch(3);
+        VirtualCluster.CONTROLLERS.forEach(name -> cluster.node(name).crash());
+        NodeClock clock = cluster.gateway.agent.clock();
+        long ahead = clock.lowerBoundMicros() + 60_000_000;
+        clock.observe(
+                ClockReading.newBuilder()
+                        .setEpoch(clock.epoch() + 1)
+                        .setNowMicros(ahead)
+                        .setCeilingMicros(ahead)
+                        .build(),
+                cluster.gateway.process.nanoTime());
+
+        cluster.settings.put("controller.force_recovery", "c3@1");
+        cluster.node("c3").restart();
+        cluster.world.runFor(Duration.ofSeconds(15));
+
+        assertThat(clock.lowerBoundMicros()).isGreaterThan(ahead + 5_000_000);
+    }
+
     private void injectFault(int kind) {
         Node leader = cluster.leader();
         switch (kind) {

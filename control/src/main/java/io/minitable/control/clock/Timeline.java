@@ -22,6 +22,9 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
 
     private static final long AGREEMENT_MICROS = 1_000_000;
 
+    /** What a force adds to the epoch: far more than the forced controller can have missed. */
+    public static final long FORCED_EPOCH_STEP = 1_000_000;
+
     /** Room for the writes that a tablet takes until it hears of a leap. */
     private static final long LEAP_MARGIN_MICROS = 100_000;
 

@@ -84,13 +84,18 @@ final class Timekeeper {
         }
     }
 
-    /** Moves past a node's clock that is of an epoch which the controllers have forgotten. A deposed leader fails to. */
+    /**
+     * Moves past a node's clock that the controllers have forgotten: one of a later epoch, or one from before a force that
+     * had come further than the forced controller knew. A deposed leader fails to.
+     */
     void outrank(long epoch, long ceilingMicros) {
-        if (epoch > timeline.epoch() && !leaping) {
-            LOG.warn("A node has followed a later epoch of the clock, so the clock leaps past it");
+        boolean forcedSince = timeline.epoch() - epoch > Timeline.FORCED_EPOCH_STEP / 2;
+        if ((epoch > timeline.epoch() || (forcedSince && ceilingMicros >= timeline.unbrokenSinceMicros()))
+                && !leaping) {
+            LOG.warn("A node has followed a clock that the controllers have forgotten, so the clock leaps past it");
             commit(timeline()
                     .leapOver(Math.max(ceilingMicros, nowMicros()), term.nowNanos())
-                    .inEpochAfter(epoch));
+                    .inEpochAfter(Math.max(epoch, timeline.epoch())));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.control.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.control.clock.Timeline;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -27,9 +28,6 @@ public final class ControlState {
 
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */
     private static final int REMEMBERED_REQUESTS = 4_096;
-
-    /** More clock epochs than a forced controller can have missed. */
-    private static final long LOST_HISTORY_MARGIN = 1_000_000;
 
     private final CatalogStore catalog = new CatalogStore();
     private final TabletDirectory directory = new TabletDirectory();
@@ -160,7 +158,7 @@ public final class ControlState {
     }
 
     private void skipLostHistory() {
-        catalog.skip(LOST_HISTORY_MARGIN);
+        catalog.skip(Timeline.FORCED_EPOCH_STEP);
         skipEpochs();
     }
 
@@ -174,7 +172,7 @@ public final class ControlState {
 
     private void skipEpochs() {
         clock = clock.toBuilder()
-                .setEpoch(clock.getEpoch() + LOST_HISTORY_MARGIN)
+                .setEpoch(clock.getEpoch() + Timeline.FORCED_EPOCH_STEP)
                 .build();
     }
 
