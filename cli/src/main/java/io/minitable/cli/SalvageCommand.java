@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.core.Column;
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AbandonedRowsHeader;
 import io.minitable.protocol.StoredRow;
 import io.minitable.rpc.Messages;
+import io.minitable.sample.store.ColumnShard;
+import io.minitable.sample.store.ColumnStorage;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import java.io.BufferedInputStream;
@@ -16,6 +19,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -31,7 +35,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code minitable salvage}. */
-@Command(name = "salvage", description = "Print, as CSV, the rows that a forced tablet's old replica has set aside.")
+@Command(
+        name = "salvage",
+        description = "Print, as CSV, the rows that a tablet replica or a sample replica has set aside.")
 final class SalvageCommand implements Callable<Integer> {
     private static final int FORMAT_VERSION = 1;
 
@@ -41,7 +47,10 @@ final class SalvageCommand implements Callable<Integer> {
             .setQuoteMode(QuoteMode.ALL_NON_NULL)
             .get();
 
-    @Parameters(paramLabel = "FILE", description = "A file that minitable.kept_data lists, ending in .rows.")
+    @Parameters(
+            paramLabel = "FILE",
+            description =
+                    "A file that minitable.kept_data lists, ending in .rows, or a folder in a sample server's aside/.")
     private Path file = Path.of("");
 
     @Option(names = "--all", description = "Also the rows that the force kept.")
@@ -49,9 +58,38 @@ final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        CSVPrinter out = CSV.print(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
+        if (Files.isDirectory(file)) {
+            printSampleStore(out);
+        } else {
+            printTabletRows(out);
+        }
+        out.flush();
+        return 0;
+    }
+
+    /** The last version of each row, with its commit timestamp, by which an operator picks the lost ones. */
+    private void printSampleStore(CSVPrinter out) throws IOException {
+        try (ColumnShard store = ColumnStorage.inspect(file)) {
+            TableSchema schema = store.schema();
+            out.print(TableSchema.COMMIT_TIMESTAMP);
+            out.printRecord(schema.columns().stream().map(Column::name));
+            for (long bandId : store.floors().keySet()) {
+                store.scan(bandId, KeyRange.ALL, Long.MAX_VALUE, row -> {
+                    try {
+                        out.print(row.getCommitTimestamp());
+                        print(schema, row, out);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
+            }
+        }
+    }
+
+    private void printTabletRows(CSVPrinter out) throws IOException {
         try (InputStream stored = Files.newInputStream(file);
                 InputStream rows = new BufferedInputStream(new GZIPInputStream(stored))) {
-            CSVPrinter out = CSV.print(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
             AbandonedRowsHeader header = AbandonedRowsHeader.parseDelimitedFrom(rows);
             if (header == null || header.getFormatVersion() != FORMAT_VERSION) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error(
@@ -70,9 +108,7 @@ final class SalvageCommand implements Callable<Integer> {
                     print(schema, row, out);
                 }
             }
-            out.flush();
         }
-        return 0;
     }
 
     private static void print(TableSchema schema, StoredRow row, CSVPrinter out) throws IOException {

@@ -3,13 +3,12 @@ package io.minitable.acceptance.samples;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -51,7 +50,7 @@ class LostWritesTest {
                             .anyMatch(node ->
                                     node.fetch("/metrics").orElseThrow().contains("minitable_recent_losses 1.0")));
             assertThat(rowsSetAside(cluster.node("sample-1")))
-                    .anySatisfy(row -> assertThat(row).contains("3", "lost"));
+                    .anySatisfy(row -> assertThat(row).endsWith(",\"3\",\"lost\""));
         }
     }
 
@@ -63,17 +62,14 @@ class LostWritesTest {
                         .containsExactly(values));
     }
 
-    private static List<List<String>> rowsSetAside(LocalNode node) throws Exception {
+    private static List<String> rowsSetAside(LocalNode node) throws Exception {
         try (Stream<Path> files = Files.walk(node.dataDir())) {
-            Path file = files.filter(
-                            path -> path.endsWith("rows.db") && path.toString().contains("-lost-shard-"))
+            Path store = files.filter(
+                            path -> Files.isDirectory(path) && path.toString().contains("-lost-shard-"))
                     .findFirst()
                     .orElseThrow();
-            try (Connection store = DriverManager.getConnection("jdbc:duckdb:" + file)) {
-                String band = TestCluster.query(store, "SELECT 'band_' || id FROM bands")
-                        .getFirst()
-                        .getFirst();
-                return TestCluster.query(store, "FROM " + band);
+            try (Program salvage = Program.minitable(node.dataDir().getParent(), "salvage", store.toString())) {
+                return salvage.awaitExit(0).lines().toList();
             }
         }
     }

@@ -3,16 +3,23 @@ package io.minitable.acceptance.samples;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import io.minitable.protocol.StoredRow;
+import io.minitable.sample.replica.ShardStore;
+import io.minitable.sample.store.ColumnShard;
+import io.minitable.sample.store.ColumnStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -65,7 +72,7 @@ class SampleRepairTest {
     @Test
     void anAuditFindsARowThatWasChangedBehindTheServersBackAndRepairsIt() throws Exception {
         cluster.stop(sample);
-        assertThat(replaceInFile(shardFiles().getFirst(), "title 17", "forged")).isOne();
+        assertThat(forgeTitle17(shardFiles().getFirst().getParent())).isOne();
         cluster.restart();
         awaitTitle17("forged");
 
@@ -79,7 +86,8 @@ class SampleRepairTest {
     @Test
     void aFileThatFailsItsChecksumsIsRebuilt() throws Exception {
         cluster.stop(sample);
-        Path file = shardFiles().getFirst();
+        Path file = Collections.max(
+                shardFiles(), Comparator.comparingLong(each -> each.toFile().length()));
         byte[] bytes = Files.readAllBytes(file);
         Random random = new Random(1);
         for (int offset = bytes.length / 4; offset < bytes.length; offset += 1_000) {
@@ -133,25 +141,31 @@ class SampleRepairTest {
 
     private static List<Path> shardFiles() throws IOException {
         try (Stream<Path> files = Files.walk(sample.dataDir())) {
-            return files.filter(file -> file.endsWith("rows.db")
+            return files.filter(file -> file.toString().endsWith(".block")
                             && file.getParent().getParent().endsWith("shards"))
                     .toList();
         }
     }
 
-    /** Goes through DuckDB, so the checksums stay right. Gives the number of values changed. */
-    private static int replaceInFile(Path file, String value, String forged) throws SQLException {
-        int changed = 0;
-        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:" + file);
-                Statement statement = duckDb.createStatement()) {
-            for (List<String> column : TestCluster.query(
-                    duckDb,
-                    "SELECT table_name, column_name FROM duckdb_columns() WHERE NOT internal AND data_type = 'VARCHAR'")) {
-                String name = '"' + column.getLast() + '"';
-                changed += statement.executeUpdate("UPDATE %s SET %s = '%s' WHERE %s = '%s'"
-                        .formatted(column.getFirst(), name, forged, name, value));
+    /** Goes through the store's own code, so the checksums stay right. Gives the number of rows changed. */
+    private static int forgeTitle17(Path folder) {
+        KeyRange key = KeyRange.only(Key.of(17L));
+        try (ColumnShard store = ColumnStorage.inspect(folder)) {
+            var frontiers = store.savedFrontiers();
+            long bandId = frontiers.firstKey();
+            long at = frontiers.get(bandId).get(key.start());
+            ByteString forged = store.schema().valueOf(List.of(17L, "forged"));
+            List<StoredRow> rows = new ArrayList<>();
+            store.scan(
+                    bandId,
+                    key,
+                    at,
+                    row -> rows.add(row.toBuilder().setValue(forged).build()));
+            store.replace(bandId, key, at, rows);
+            try (ShardStore.Checkpoint checkpoint = store.checkpoint(frontiers)) {
+                checkpoint.save();
             }
+            return rows.size();
         }
-        return changed;
     }
 }

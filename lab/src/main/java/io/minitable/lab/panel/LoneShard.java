@@ -16,7 +16,7 @@ import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sample.query.QueryService;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ShardStore;
-import io.minitable.sample.store.DuckDbStorage;
+import io.minitable.sample.store.ColumnStorage;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.nio.file.Path;
@@ -33,8 +33,9 @@ final class LoneShard implements AutoCloseable {
 
     private final World world = new World(1);
     private final VirtualProcess process;
-    private final DuckDbStorage storage;
+    private final ColumnStorage storage;
     private final ShardStore store;
+    private final QueryService service;
     private long queries;
 
     private record Pin(ShardStore store, List<Long> bandIds) implements PinnedRead {
@@ -47,11 +48,13 @@ final class LoneShard implements AutoCloseable {
 
     LoneShard(Path folder, int threads) {
         process = world.start("sample", new Settings(Map.of("sample.scan_threads", Integer.toString(threads))));
-        storage = new DuckDbStorage(process, folder);
+        storage = new ColumnStorage(process, folder);
         store = storage.open(1, ChurningPages.SCHEMA);
         store.addBand(BAND, HashBand.ALL);
-        QueryService.start(
-                process, (_, _) -> CompletableFuture.completedFuture(new Pin(store, List.of(BAND))), storage);
+        service = QueryService.start(
+                process,
+                (_, _) -> CompletableFuture.completedFuture(new Pin(store, List.of(BAND))),
+                folder.resolve("engine"));
     }
 
     void backfill(ChurningPages pages) {
@@ -69,6 +72,7 @@ final class LoneShard implements AutoCloseable {
             var keys = new KeyRange(
                     first == 0 ? Key.EMPTY : pages.key(first), end == pages.numbers() ? Key.EMPTY : pages.key(end));
             store.replace(BAND, keys, ChurningPages.START, rows);
+            world.runFor(Duration.ofSeconds(1));
         }
     }
 
@@ -78,8 +82,13 @@ final class LoneShard implements AutoCloseable {
         world.runFor(Duration.ofSeconds(1));
     }
 
+    /** Folds, compacts and makes a checkpoint, as a server does once an interval. */
     void fold(long cut) {
         store.fold(BAND, cut);
+        world.runFor(Duration.ofSeconds(1));
+        try (ShardStore.Checkpoint checkpoint = store.checkpoint(store.floors())) {
+            checkpoint.save();
+        }
     }
 
     long rowCount() {
@@ -104,6 +113,7 @@ final class LoneShard implements AutoCloseable {
 
     @Override
     public void close() {
+        service.close();
         storage.close();
     }
 }

@@ -19,6 +19,7 @@ import io.minitable.sql.type.SqlType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -161,8 +162,16 @@ public final class PanelBenchmark implements Callable<Integer> {
         return answer;
     }
 
+    /** That of the engine's workers is counted too, though only in the system's ticks. */
     private static long ownCpuMicros() {
-        return ProcessCpu.nanos() / 1000;
+        long workerNanos = ProcessHandle.current()
+                .children()
+                .map(ProcessHandle::info)
+                .filter(child -> child.command().orElse("").endsWith("java"))
+                .mapToLong(
+                        child -> child.totalCpuDuration().orElse(Duration.ZERO).toNanos())
+                .sum();
+        return (ProcessCpu.nanos() + workerNanos) / 1000;
     }
 
     private static long sizeBytes(Path folder) throws IOException {

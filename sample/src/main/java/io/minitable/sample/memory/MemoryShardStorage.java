@@ -17,9 +17,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** A sample server's disk. It outlives a crash, and keeps only the bases and their floors. For one thread. */
+/** A sample server's disk. It outlives a crash, and keeps only the checkpoints. For one thread. */
 public final class MemoryShardStorage implements ShardStorage, ShardFiles {
-    private final SortedMap<Long, SortedMap<Long, MemoryBase>> shards = new TreeMap<>();
+    private final SortedMap<Long, SortedMap<Long, MemoryBand>> shards = new TreeMap<>();
+    private final SortedMap<Long, MemoryShardStore> opened = new TreeMap<>();
     private final Set<Long> damaged = new HashSet<>();
     private final SortedMap<Long, ByteString> histories = new TreeMap<>();
     private final List<Aside> aside = new ArrayList<>();
@@ -30,11 +31,7 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
     /** The disk as it is now, to be put back later. */
     public MemoryShardStorage copy() {
         MemoryShardStorage copy = new MemoryShardStorage();
-        shards.forEach((shardId, bands) -> {
-            SortedMap<Long, MemoryBase> copied = new TreeMap<>(bands);
-            copied.replaceAll((_, base) -> base.copy());
-            copy.shards.put(shardId, copied);
-        });
+        shards.forEach((shardId, bands) -> copy.shards.put(shardId, MemoryBand.copies(bands)));
         copy.damaged.addAll(damaged);
         copy.histories.putAll(histories);
         copy.aside.addAll(aside);
@@ -48,7 +45,9 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
 
     /** Silently takes a key out of every base, as no checksum would notice. */
     public void loseRow(Key key) {
-        shards.values().forEach(bands -> bands.values().forEach(base -> base.lose(key)));
+        shards.values()
+                .forEach(bands -> bands.values().forEach(band -> band.base().lose(key)));
+        opened.values().forEach(store -> store.lose(key));
     }
 
     public List<Aside> aside() {
@@ -77,7 +76,7 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
 
     @Override
     public void setAside(long shardId, Defect defect, String note) {
-        SortedMap<Long, MemoryBase> bands = shards.remove(shardId);
+        SortedMap<Long, MemoryBand> bands = shards.remove(shardId);
         if (bands != null) {
             aside.add(new Aside(shardId, defect, new MemoryShardStore(bands, () -> false)));
         }
@@ -89,8 +88,10 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
         if (damaged.contains(shardId)) {
             throw SqlState.DATA_CORRUPTED.error("shard " + shardId + " is damaged");
         }
-        return new MemoryShardStore(
+        var store = new MemoryShardStore(
                 shards.computeIfAbsent(shardId, _ -> new TreeMap<>()), () -> damaged.contains(shardId));
+        opened.put(shardId, store);
+        return store;
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.minitable.sample.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.minitable.core.HashBand;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.TableSchema;
@@ -10,7 +12,6 @@ import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.replica.ShardStore;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -18,22 +19,60 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** An open shard: the disk's bases, and the changes that die with this object. */
+/** An open shard: a copy of the disk's bands, which dies with this object unless a checkpoint puts it back. */
 final class MemoryShardStore implements ShardStore {
-    private final SortedMap<Long, MemoryBase> bases;
-    private final BooleanSupplier damaged;
-    private final Map<Long, List<RowChange>> changes = new HashMap<>();
+    /** Each row counts as this many, so that a simulation's few bring on checkpoints between the folds. */
+    private static final int UNSAVED_ROWS_A_ROW = 200;
 
-    MemoryShardStore(SortedMap<Long, MemoryBase> bases, BooleanSupplier damaged) {
-        this.bases = bases;
+    private final SortedMap<Long, MemoryBand> disk;
+    private final SortedMap<Long, MemoryBand> bands;
+    private final BooleanSupplier damaged;
+    private long unsavedRows;
+
+    MemoryShardStore(SortedMap<Long, MemoryBand> disk, BooleanSupplier damaged) {
+        this.disk = disk;
+        this.bands = MemoryBand.copies(disk);
         this.damaged = damaged;
+    }
+
+    void lose(Key key) {
+        bands.values().forEach(band -> band.base().lose(key));
     }
 
     @Override
     public SortedMap<Long, KeyRangeMap<Long>> floors() {
-        SortedMap<Long, KeyRangeMap<Long>> floors = new TreeMap<>();
-        bases.forEach((bandId, base) -> floors.put(bandId, base.floors()));
-        return floors;
+        return new TreeMap<>(Maps.transformValues(bands, band -> band.base().floors()));
+    }
+
+    @Override
+    public SortedMap<Long, KeyRangeMap<Long>> savedFrontiers() {
+        return new TreeMap<>(Maps.transformValues(bands, MemoryBand::savedFrontiers));
+    }
+
+    @Override
+    public Checkpoint checkpoint(Map<Long, KeyRangeMap<Long>> frontiers) {
+        SortedMap<Long, MemoryBand> saved = new TreeMap<>();
+        frontiers.forEach((bandId, reached) -> {
+            if (bands.containsKey(bandId)) {
+                saved.put(bandId, band(bandId).copy(reached));
+            }
+        });
+        unsavedRows = 0;
+        return new Checkpoint() {
+            @Override
+            public void save() {
+                disk.clear();
+                disk.putAll(saved);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public long unsavedRows() {
+        return unsavedRows * UNSAVED_ROWS_A_ROW;
     }
 
     /** Rows stay encoded here, so columns do not matter. */
@@ -42,18 +81,18 @@ final class MemoryShardStore implements ShardStore {
 
     @Override
     public void addBand(long bandId, HashBand hashes) {
-        bases.putIfAbsent(bandId, new MemoryBase());
+        bands.putIfAbsent(bandId, new MemoryBand(new MemoryBase(), new ArrayList<>(), new KeyRangeMap<>()));
     }
 
     @Override
     public void dropBand(long bandId) {
-        bases.remove(bandId);
-        changes.remove(bandId);
+        bands.remove(bandId);
     }
 
     @Override
     public void append(long bandId, List<RowChange> appended) {
         changes(bandId).addAll(appended);
+        unsavedRows += appended.size();
     }
 
     @Override
@@ -64,6 +103,7 @@ final class MemoryShardStore implements ShardStore {
     @Override
     public void replace(long bandId, List<Snapshot> snapshots) {
         snapshots.forEach(snapshot -> base(bandId).replace(snapshot.keys(), snapshot.at(), snapshot.rows()));
+        snapshots.forEach(snapshot -> unsavedRows += snapshot.rows().size());
     }
 
     @Override
@@ -81,7 +121,7 @@ final class MemoryShardStore implements ShardStore {
 
     @Override
     public long rowCount() {
-        return bases.values().stream().mapToLong(MemoryBase::size).sum();
+        return bands.values().stream().mapToLong(band -> band.base().size()).sum();
     }
 
     @Override
@@ -92,11 +132,15 @@ final class MemoryShardStore implements ShardStore {
     @Override
     public void close() {}
 
+    private MemoryBand band(long bandId) {
+        return requireNonNull(bands.get(bandId), "no such band");
+    }
+
     private MemoryBase base(long bandId) {
-        return requireNonNull(bases.get(bandId), "no such band");
+        return band(bandId).base();
     }
 
     private List<RowChange> changes(long bandId) {
-        return changes.computeIfAbsent(bandId, _ -> new ArrayList<>());
+        return band(bandId).changes();
     }
 }

@@ -36,10 +36,13 @@ final class Coverage {
     /** The changes of a segment that are new, and the parts of it that were left out. */
     record Outcome(List<RowChange> fresh, List<Gap> gaps) {}
 
-    /** Coverage as it is after a start: every frontier at its floor. */
-    Coverage(KeyRange keys, KeyRangeMap<Long> durableFloors) {
+    /** Coverage as a checkpoint has it. */
+    Coverage(KeyRange keys, KeyRangeMap<Long> savedFloors, KeyRangeMap<Long> savedFrontiers) {
         this.keys = keys;
-        durableFloors.within(keys).forEach(part -> install(part.range(), part.value()));
+        for (Part<Long> floor : savedFloors.within(keys)) {
+            install(floor.range(), floor.value());
+            savedFrontiers.within(floor.range()).forEach(part -> frontiers.put(part.range(), part.value()));
+        }
     }
 
     /** Raises the frontiers that a segment connects to. The caller must store the fresh changes in the same task. */
@@ -113,8 +116,8 @@ final class Coverage {
         return !lower.isEmpty();
     }
 
-    OptionalLong highestFrontier() {
-        return frontiers.parts().stream().mapToLong(Part::value).max();
+    KeyRangeMap<Long> frontiers() {
+        return frontiers.copy();
     }
 
     /** The highest floor and the lowest frontier among the ranges that have them. */

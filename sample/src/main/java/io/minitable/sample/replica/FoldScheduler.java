@@ -5,12 +5,19 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Retention;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/** Folds every band in turn, once an interval. Each server has its own phase, so two replicas rarely fold together. */
+/**
+ * Folds every band in turn, once an interval, and makes a checkpoint of each replica. Each server has its own phase, so
+ * two replicas rarely fold together. A busy replica gets more checkpoints, so that a crash leaves little to fetch again.
+ */
 final class FoldScheduler {
+    private static final long MAX_UNSAVED_ROWS = 10_000;
+    private static final Duration CHECKPOINT_PAUSE = Duration.ofSeconds(1);
+
     private final Environment environment;
     private final Replicas replicas;
     private final FrontierReporter reporter;
@@ -27,6 +34,23 @@ final class FoldScheduler {
 
     void start() {
         environment.loop().schedule(Duration.ofNanos(environment.random().nextLong(interval.toNanos())), this::round);
+        environment.loop().schedule(CHECKPOINT_PAUSE, this::saveBusyReplicas);
+    }
+
+    private void saveBusyReplicas() {
+        List<CompletableFuture<Void>> saved = new ArrayList<>();
+        for (ShardReplica replica : List.copyOf(replicas.all())) {
+            OpenReplica open = replica.open();
+            if (open != null && open.store().unsavedRows() >= MAX_UNSAVED_ROWS) {
+                saved.add(checkpoint(replica));
+            }
+        }
+        Futures.all(saved).thenRun(() -> environment.loop().schedule(CHECKPOINT_PAUSE, this::saveBusyReplicas));
+    }
+
+    /** It never fails, since the replica recovers by itself. */
+    private static CompletableFuture<Void> checkpoint(ShardReplica replica) {
+        return replica.withStore(OpenReplica::checkpoint).exceptionallyCompose(_ -> Futures.done());
     }
 
     private void round() {
@@ -43,15 +67,12 @@ final class FoldScheduler {
     private CompletableFuture<Void> fold(ShardReplica replica, ShardReplica.Assignment assignment) {
         List<BandDescriptor> bands = assignment.table().descriptor().getBandsList();
         OptionalLong watermark = reporter.watermark(assignment.table().id());
-        CompletableFuture<Void> folded = Futures.done();
         // A table has no watermark during its first backfill, and nobody reads it. Otherwise the keeper has to say.
         if (watermark.isPresent() || bands.stream().noneMatch(BandDescriptor::getReady)) {
             for (BandDescriptor band : bands) {
-                folded = replica.withStore(
-                        open -> open.fold(band.getId(), watermark.orElse(Long.MAX_VALUE), retentionMicros));
+                replica.withStore(open -> open.fold(band.getId(), watermark.orElse(Long.MAX_VALUE), retentionMicros));
             }
         }
-        // The replica recovers from a failure by itself.
-        return folded.exceptionallyCompose(_ -> Futures.done());
+        return checkpoint(replica);
     }
 }

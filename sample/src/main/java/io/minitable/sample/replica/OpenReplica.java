@@ -7,7 +7,9 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
+import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.BandChanges;
 import io.minitable.protocol.BandDescriptor;
@@ -24,16 +26,22 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica from the opening of its store to the closing. It keeps the coverage and the store in step. The methods that
  * return a future write to disk, and the caller runs them one at a time.
  */
 final class OpenReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenReplica.class);
+
     private final long tableId;
     private final KeyRange keys;
     private final ShardStore store;
@@ -55,8 +63,15 @@ final class OpenReplica {
         }
     }
 
-    /** A store that has just been opened, and the floors of its bands. */
-    record Opened(ShardStore store, Collection<KeyRangeMap<Long>> floors) {}
+    /** A store that has just been opened, and the frontiers of its bands. */
+    record Opened(ShardStore store, Collection<KeyRangeMap<Long>> frontiers) {}
+
+    private record Saved(Map<Long, KeyRangeMap<Long>> floors, Map<Long, KeyRangeMap<Long>> frontiers) {
+        Coverage coverage(long bandId, KeyRange keys) {
+            KeyRangeMap<Long> none = new KeyRangeMap<>();
+            return new Coverage(keys, floors.getOrDefault(bandId, none), frontiers.getOrDefault(bandId, none));
+        }
+    }
 
     OpenReplica(
             ShardReplica.Assignment assignment,
@@ -71,8 +86,8 @@ final class OpenReplica {
         this.history = history;
         this.worker = worker;
         this.meters = meters;
-        opened.floors.forEach(band -> band.parts().forEach(floor -> filled.put(floor.range(), true)));
-        history.opened(opened.floors, assignment.table().descriptor());
+        opened.frontiers.forEach(band -> band.parts().forEach(part -> filled.put(part.range(), true)));
+        history.opened(opened.frontiers, assignment.table().descriptor());
     }
 
     long tableId() {
@@ -128,15 +143,14 @@ final class OpenReplica {
                             .filter(id -> !wantedIds.contains(id))
                             .forEach(store::dropBand);
                     wanted.forEach(band -> store.addBand(band.getId(), Messages.band(band.getHashes())));
-                    return floors;
+                    return new Saved(floors, store.savedFrontiers());
                 })
-                .thenAccept(floors -> {
+                .thenAccept(saved -> {
                     schema = table.schema();
                     for (BandDescriptor band : abandoned ? List.<BandDescriptor>of() : wanted) {
-                        bands.computeIfAbsent(band.getId(), id -> {
-                            Coverage coverage = new Coverage(keys, floors.getOrDefault(id, new KeyRangeMap<>()));
-                            return new Band(id, Messages.band(band.getHashes()), coverage);
-                        });
+                        bands.computeIfAbsent(
+                                band.getId(),
+                                id -> new Band(id, Messages.band(band.getHashes()), saved.coverage(id, keys)));
                     }
                 });
     }
@@ -144,7 +158,7 @@ final class OpenReplica {
     /** Durably throws a band's rows away. The next {@link #follow} adds it again, empty. */
     CompletableFuture<Void> discard(long bandId) {
         forget(bandId);
-        return worker.run(() -> store.dropBand(bandId));
+        return worker.run(() -> store.dropBand(bandId)).thenCompose(_ -> checkpoint());
     }
 
     private void forget(long bandId) {
@@ -162,15 +176,11 @@ final class OpenReplica {
         return abandoned;
     }
 
-    /**
-     * Abandons the replica, and gives a task for a worker that puts its recent changes into its files. Their floors are
-     * false after that, so the store must have been durably condemned.
-     */
-    Worker.Task abandonWithChanges() {
-        SortedMap<Long, Long> cuts = new TreeMap<>();
-        bands.forEach((id, band) -> band.coverage.highestFrontier().ifPresent(cut -> cuts.put(id, cut)));
+    /** Abandons the replica, and gives the disk work that saves all it had applied. */
+    Supplier<CompletableFuture<Void>> abandonWithChanges() {
+        Map<Long, KeyRangeMap<Long>> frontiers = frontiers();
         abandon();
-        return () -> cuts.forEach(store::fold);
+        return () -> checkpoint(frontiers);
     }
 
     /** Whether the changes can be judged now. A row with more cells than there are columns would lose them. */
@@ -189,6 +199,7 @@ final class OpenReplica {
 
     boolean canTake(SnapshotChunk chunk) {
         return bands.containsKey(chunk.getBandId())
+                && !store.backlogged()
                 && chunk.getRowsList().stream().allMatch(row -> fits(row.getValue()));
     }
 
@@ -214,6 +225,7 @@ final class OpenReplica {
     /** Installs the parts that are news of chunks of one band, which share no key and which it {@link #canTake}. */
     CompletableFuture<Void> install(long bandId, List<SnapshotChunk> chunks) {
         Coverage coverage = coverage(bandId);
+        boolean wasComplete = coverage.window().missing().isEmpty();
         List<Wanted> wanted = new ArrayList<>();
         for (SnapshotChunk chunk : chunks) {
             for (KeyRange range : coverage.wantedFromSnapshot(Messages.range(chunk.getKeys()), chunk.getAt())) {
@@ -223,10 +235,13 @@ final class OpenReplica {
                 wanted.add(new Wanted(chunk, range));
             }
         }
-        return wanted.isEmpty()
-                ? Futures.done()
-                : raiseFloors(() -> replace(bandId, wanted))
-                        .thenRun(() -> wanted.forEach(part -> coverage.install(part.keys, part.chunk.getAt())));
+        if (wanted.isEmpty()) {
+            return Futures.done();
+        }
+        return worker.run(() -> replace(bandId, wanted)).thenCompose(_ -> {
+            wanted.forEach(part -> coverage.install(part.keys, part.chunk.getAt()));
+            return !wasComplete && coverage.window().missing().isEmpty() ? checkpoint() : Futures.done();
+        });
     }
 
     private record Wanted(SnapshotChunk chunk, KeyRange keys) {
@@ -258,15 +273,35 @@ final class OpenReplica {
         long oldestPin = pins.stream().mapToLong(Pin::watermark).min().orElse(Long.MAX_VALUE);
         long cut = Math.min(Math.min(watermark, band.coverage.window().frontier()) - retentionMicros, oldestPin);
         return band.coverage.raiseFloors(cut)
-                ? raiseFloors(() -> meters.folds().record(() -> store.fold(bandId, cut)))
+                ? worker.run(() -> meters.folds().record(() -> store.fold(bandId, cut)))
                 : Futures.done();
     }
 
-    private CompletableFuture<Void> raiseFloors(Runnable write) {
+    /** Makes the rows, the floors and the frontiers durable. A full disk only puts that off. */
+    CompletableFuture<Void> checkpoint() {
+        return abandoned ? worker.run(history.saver()) : checkpoint(frontiers());
+    }
+
+    private Map<Long, KeyRangeMap<Long>> frontiers() {
+        Map<Long, KeyRangeMap<Long>> frontiers = new TreeMap<>();
+        bands.forEach((id, band) -> frontiers.put(id, band.coverage.frontiers()));
+        return frontiers;
+    }
+
+    private CompletableFuture<Void> checkpoint(Map<Long, KeyRangeMap<Long>> frontiers) {
         Worker.Task saveHistory = history.saver();
+        ShardStore.Checkpoint checkpoint = store.checkpoint(frontiers);
         return worker.run(() -> {
-            saveHistory.run();
-            write.run();
+            try (checkpoint) {
+                saveHistory.run();
+                meters.checkpoints().record(checkpoint::save);
+            } catch (MinitableException failure) {
+                if (!failure.is(SqlState.DISK_FULL)) {
+                    throw failure;
+                }
+                meters.failedCheckpoints().increment();
+                LOG.warn("A sample shard cannot be saved, and goes on in memory: {}", failure.getMessage());
+            }
         });
     }
 

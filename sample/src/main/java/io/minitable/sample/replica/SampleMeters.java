@@ -15,6 +15,8 @@ record SampleMeters(
         Counter lostHistories,
         Counter auditedRows,
         Counter auditMismatches,
+        Counter failedCheckpoints,
+        Timer checkpoints,
         Timer folds) {
 
     static SampleMeters in(MeterRegistry meters) {
@@ -28,6 +30,10 @@ record SampleMeters(
                 counter(meters, "lost.histories", "Key ranges whose source was found to have gone back in time"),
                 counter(meters, "audit.rows", "Source rows that audits have compared"),
                 counter(meters, "audit.mismatches", "Keys in which an audit found a replica to differ"),
+                counter(meters, "failed.checkpoints", "Checkpoints that the disk had no room for"),
+                Timer.builder("minitable.sample.checkpoints")
+                        .description("Checkpoints, which make a store durable")
+                        .register(meters),
                 Timer.builder("minitable.sample.folds")
                         .description("Folds of old changes into a base")
                         .register(meters));

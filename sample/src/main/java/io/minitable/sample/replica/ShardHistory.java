@@ -18,8 +18,8 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Which history a replica's rows belong to, and whether its store may be used. The record is saved before any floor
- * rises, so after a crash too the witness is at or beyond all that the store holds.
+ * Which history a replica's rows belong to, and whether its store may be used. The record is saved before each
+ * checkpoint, so after a crash too the witness is at or beyond all that the store holds.
  */
 final class ShardHistory {
     private static final int FORMAT_VERSION = 1;
@@ -64,13 +64,13 @@ final class ShardHistory {
         return new ShardHistory(shardId, files, ShardHistoryRecord.getDefaultInstance());
     }
 
-    /** A store without a record is new, or was filled before tablets had branches. */
-    void opened(Collection<KeyRangeMap<Long>> floors, TableDescriptor table) {
+    /** A store without a record is new, or has lost it. Its frontiers then stand for a history with no branch. */
+    void opened(Collection<KeyRangeMap<Long>> frontiers, TableDescriptor table) {
         if (!recorded) {
             recorded = true;
             lastAbandonedTabletId = lastAbandoned(table);
-            for (KeyRangeMap<Long> band : floors) {
-                band.parts().forEach(floor -> witness.hear(floor.range(), Lineages.of(List.of(), floor.value())));
+            for (KeyRangeMap<Long> band : frontiers) {
+                band.parts().forEach(part -> witness.hear(part.range(), Lineages.of(List.of(), part.value())));
             }
         }
     }

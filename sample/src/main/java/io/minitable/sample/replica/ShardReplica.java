@@ -87,15 +87,14 @@ final class ShardReplica {
     /** Stops answering at once, and then sets the store aside with all that it has applied. */
     void condemn(Defect defect) {
         OpenReplica condemned = open;
-        Worker.Task keepChanges = condemned == null ? () -> {} : condemned.abandonWithChanges();
+        Supplier<CompletableFuture<Void>> keepChanges =
+                condemned == null ? Futures::done : condemned.abandonWithChanges();
         if (history == null) {
             enqueue(() -> loadHistory().thenAccept(loaded -> loaded.condemn(defect)));
         } else {
             history.condemn(defect);
         }
-        withStore(now -> now.equals(condemned)
-                ? worker.run(now.history().saver()).thenCompose(_ -> worker.run(keepChanges))
-                : Futures.done());
+        withStore(now -> now.equals(condemned) ? keepChanges.get() : Futures.done());
         enqueue(() -> close().thenCompose(_ -> setAsideIfCondemned())).thenRun(() -> assign(assignment));
     }
 
@@ -172,7 +171,7 @@ final class ShardReplica {
     private OpenReplica.Opened openStore(Catalog.Table table) {
         ShardStore store = storage.open(shardId, table.schema());
         try {
-            return new OpenReplica.Opened(store, store.floors().values());
+            return new OpenReplica.Opened(store, store.savedFrontiers().values());
         } catch (RuntimeException failure) {
             store.close();
             throw failure;
@@ -232,9 +231,9 @@ final class ShardReplica {
         return enqueue(() -> open == null ? Futures.done() : task.apply(open));
     }
 
-    /** Closes the store after the queued work, and keeps its files and all that it has witnessed. */
+    /** Closes the store after the queued work, and keeps all that it has applied and witnessed. */
     CompletableFuture<Void> shutDown() {
-        return withStore(replica -> worker.run(replica.history().saver()))
+        return withStore(OpenReplica::checkpoint)
                 .exceptionallyCompose(_ -> Futures.done())
                 .thenCompose(_ -> enqueue(this::close));
     }

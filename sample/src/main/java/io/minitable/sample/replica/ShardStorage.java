@@ -7,8 +7,8 @@ public interface ShardStorage extends AutoCloseable {
     ShardFiles files();
 
     /**
-     * Opens a shard's store, or creates an empty one, and gives it this schema. What was appended but
-     * not folded before is gone.
+     * Opens a shard's store, or creates an empty one, and gives it this schema. What came after
+     * its last checkpoint is gone.
      *
      * @throws RuntimeException if its files are corrupt; the caller then sets them aside
      */

@@ -7,26 +7,38 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
- * The rows of one shard replica. For each band there is a durable base, in which every key range is
- * as of its own floor, and the changes since, which a crash may lose.
+ * The rows of one shard replica. For each band there is a base, in which every key range is as of its own floor, and the
+ * changes since. The rows at timestamp W are the base plus the changes with {@code floor < timestamp <= W}. Changes at or
+ * below their range's floor count for nothing, whenever they were appended.
  *
- * <p>The rows at timestamp W are the base plus the changes with {@code floor < timestamp <= W}.
- * Changes at or below their range's floor count for nothing, whenever they were appended.
+ * <p>Only a {@link #checkpoint} makes anything durable. The store opens as it was when the last one began.
  *
- * <p>{@link #append} and {@link #backlogged} are called on the loop and never block. The methods
- * that write to disk block, and are called on a worker, one at a time; appends and reads go on
- * beside them. After any of these has thrown, the store is closed and never used again.
+ * <p>Methods that say so never block, and are called on the loop. The others are called on a worker, one at a time;
+ * appends and reads go on beside them. After one of those has thrown, the store is closed and never used again.
  */
 public interface ShardStore extends AutoCloseable {
     /** All the rows of some keys, as of a timestamp. */
     record Snapshot(KeyRange keys, long at, List<StoredRow> rows) {}
 
-    /** The durable floors of each band, by band id. A range without a floor has no rows. */
+    /** The store as it was at one moment, until it is saved. */
+    interface Checkpoint extends AutoCloseable {
+        /** Makes it durable, atomically. If this fails with 53100, the store is still sound. */
+        void save();
+
+        @Override
+        void close();
+    }
+
+    /** The floors of each band, by band id. A range without a floor has no rows. */
     SortedMap<Long, KeyRangeMap<Long>> floors();
+
+    /** The frontiers of each band in the checkpoint that the store was opened from. */
+    SortedMap<Long, KeyRangeMap<Long>> savedFrontiers();
 
     /** Adds the columns that the store lacks. Called before any row that has them arrives. */
     void setSchema(TableSchema schema);
@@ -34,20 +46,20 @@ public interface ShardStore extends AutoCloseable {
     /** Adds an empty band. Does nothing if it is there. */
     void addBand(long bandId, HashBand hashes);
 
-    /** Durably drops a band with its floors and changes, and frees their space. It may be added anew. */
+    /** Drops a band with its floors and changes, and frees their space. It may be added anew. */
     void dropBand(long bandId);
 
     /**
      * Records changes, each exactly once, to ranges that have a floor and are not being replaced. Any
-     * read or fold that starts afterwards sees them. A key's changes come in order of time.
+     * read or fold that starts afterwards sees them. A key's changes come in order of time. It never blocks.
      */
     void append(long bandId, List<RowChange> changes);
 
-    /** Whether appends are piling up, so that the caller should hold back. */
+    /** Whether appends are piling up, so that the caller should hold back. It never blocks. */
     boolean backlogged();
 
     /**
-     * Durably and atomically makes each snapshot's rows the base of its keys, with its timestamp as their floor. The
+     * Makes each snapshot's rows the base of its keys, with its timestamp as their floor. The
      * snapshots share no key, and every change appended to their keys so far is below their timestamps.
      */
     void replace(long bandId, List<Snapshot> snapshots);
@@ -57,11 +69,20 @@ public interface ShardStore extends AutoCloseable {
     }
 
     /**
-     * Durably and atomically moves the changes up to {@code cut} into the base, and raises every floor
+     * Moves the changes up to {@code cut} into the base, and raises every floor
      * below {@code cut} to it. No read is pinned below {@code cut}, and reads that are running keep
      * their answers.
      */
     void fold(long bandId, long cut);
+
+    /**
+     * Begins a checkpoint of these bands, which have exactly the changes up to these frontiers. It never blocks, and
+     * later appends are no part of it. It must be closed before anything else is written.
+     */
+    Checkpoint checkpoint(Map<Long, KeyRangeMap<Long>> frontiers);
+
+    /** About how many rows have been written since the last checkpoint began. It never blocks. */
+    long unsavedRows();
 
     /**
      * Gives the rows of {@code keys} at {@code at} in any order, for an audit. It blocks, and is a
@@ -75,7 +96,7 @@ public interface ShardStore extends AutoCloseable {
     /** Whether a read or a background task has found the store damaged. It never blocks. */
     boolean damaged();
 
-    /** Blocks until running reads have been stopped. */
+    /** Asks the running reads to stop. */
     @Override
     void close();
 }

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The chunks of snapshots that wait for a replica's disk. Those that arrive during one commit share the next, as every
- * tablet server sends at once and a commit costs far more than a small chunk. The {@link Intake} bounds their size.
+ * The chunks of snapshots that wait for a replica's disk. Those that arrive during one write share the next, as every
+ * tablet server sends at once. The {@link Intake} bounds their size.
  */
 final class SnapshotQueue {
     private final ShardReplica replica;

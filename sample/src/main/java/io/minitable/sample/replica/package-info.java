@@ -2,8 +2,8 @@
  * A sample server's replicas: what they hold, which messages they take, and which reads they may answer.
  *
  * <p>For each band, a replica maps key ranges to a <i>floor</i> and a <i>frontier</i>. Its store holds exactly the
- * source's rows of a range at every timestamp from the floor to the frontier. Floors are durable; after a crash each
- * frontier is back at its floor. Every message has a lineage, and only one that agrees with all the earlier ones
+ * source's rows of a range at every timestamp from the floor to the frontier. After a crash both are back at the
+ * last checkpoint. Every message has a lineage, and only one that agrees with all the earlier ones
  * is applied. A store whose history the source has lost is set aside, never read again.
  *
  * <p>A range that is being replaced has neither, so it takes no segment and admits no read. A fold raises the floors

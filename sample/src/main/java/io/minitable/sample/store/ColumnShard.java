@@ -178,6 +178,7 @@ public final class ColumnShard implements ShardStore {
         return ofEachBand(band -> band.state().floors());
     }
 
+    @Override
     public SortedMap<Long, KeyRangeMap<Long>> savedFrontiers() {
         return ofEachBand(ColumnBand::savedFrontiers);
     }
@@ -245,11 +246,13 @@ public final class ColumnShard implements ShardStore {
         upkeep.folded();
     }
 
+    @Override
     public long unsavedRows() {
         return unsavedRows.get();
     }
 
-    public Runnable checkpoint(Map<Long, KeyRangeMap<Long>> frontiers) {
+    @Override
+    public Checkpoint checkpoint(Map<Long, KeyRangeMap<Long>> frontiers) {
         Leases.Lease lease = leases.take();
         unsavedRows.set(0);
         List<Supplier<BandCheckpoint>> marked = new ArrayList<>();
@@ -265,19 +268,22 @@ public final class ColumnShard implements ShardStore {
                 });
             }
         });
-        return () -> {
-            try (lease) {
-                save(write(() -> marked.stream().map(Supplier::get).toList()));
+        return new Checkpoint() {
+            @Override
+            public void save() {
+                try {
+                    checkpoints.save(
+                            write(() -> marked.stream().map(Supplier::get).toList()));
+                } catch (IOException e) {
+                    throw MinitableException.ofDisk("saving " + folder, e);
+                }
+            }
+
+            @Override
+            public void close() {
+                lease.close();
             }
         };
-    }
-
-    private void save(List<BandCheckpoint> marked) {
-        try {
-            checkpoints.save(marked);
-        } catch (IOException e) {
-            throw MinitableException.ofDisk("saving " + folder, e);
-        }
     }
 
     /** Applies some queued changes and merges their short blocks. Gives whether more are waiting. */

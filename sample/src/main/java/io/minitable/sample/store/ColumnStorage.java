@@ -44,7 +44,7 @@ public final class ColumnStorage implements ShardStorage {
         Worker compactor = environment.newBackgroundWorker("sample-compact", THREADS);
         repeat(() -> onEachShard(applier, ColumnShard::applySome));
         repeat(() -> onEachShard(compactor, ColumnShard::compactSome));
-        repeat(() -> applier.run(leases::reclaim).thenApply(_ -> false));
+        repeat(() -> applier.run(this::reclaim).thenApply(_ -> false));
         registerGauges();
     }
 
@@ -123,11 +123,6 @@ public final class ColumnStorage implements ShardStorage {
         return shard;
     }
 
-    /** Whether the folder has a store that has made a checkpoint. */
-    public static boolean isStore(Path folder) {
-        return Checkpoints.manifestIn(folder).isPresent();
-    }
-
     /** Opens a store that no server has open, such as one that was set aside. Reading it writes nothing. */
     public static ColumnShard inspect(Path folder) {
         var leases = new Leases();
@@ -143,8 +138,12 @@ public final class ColumnStorage implements ShardStorage {
     public void close() {
         closed = true;
         open.forEach(ColumnShard::close);
+        reclaim();
+    }
+
+    /** Frees the memory that no reader has any more. It goes round twice, as freeing a block may retire a dictionary. */
+    void reclaim() {
         leases.reclaim();
-        // Freeing a block may have retired a dictionary.
         leases.reclaim();
     }
 }

@@ -20,7 +20,7 @@ record Compaction(List<Slice> sources, boolean intoBase) {
     /** A block of changes with no more load is merged with any other. */
     private static final long TINY = 256;
 
-    private static final int MAX_SHORT_NEIGHBOURS = 16;
+    private static final int GATHERED_CHUNKS = 16;
 
     private static Optional<Compaction> of(List<Part> parts, boolean intoBase) {
         return Optional.of(new Compaction(parts.stream().map(Part::keptRows).toList(), intoBase));
@@ -47,27 +47,42 @@ record Compaction(List<Slice> sources, boolean intoBase) {
         return count > 1 ? of(shortest.subList(0, count), false) : Optional.empty();
     }
 
-    /** Merges short neighbours in the base. While snapshots are arriving, it waits until they make a full block. */
+    /**
+     * Merges short neighbours in the base. While snapshots are arriving, it waits until they make a full block, and
+     * meanwhile only gathers the smallest chunks into blocks that are still short.
+     */
     static Optional<Compaction> ofShortNeighbours(BandState band, boolean filling) {
-        List<Part> run = new ArrayList<>();
-        long total = 0;
-        for (Part part : base(band)) {
-            if (!run.isEmpty() && !continues(run.getLast(), part, band.floors())) {
-                if (isRipe(run, total, filling)) {
-                    break;
-                }
-                run.clear();
-                total = 0;
+        for (List<Part> run : runsOfShort(band)) {
+            int count = 0;
+            long total = 0;
+            while (count < run.size() && total + run.get(count).load() <= Block.MAX_ROWS) {
+                total += run.get(count++).load();
             }
-            if (part.load() < SHORT) {
-                if (total + part.load() > Block.MAX_ROWS) {
-                    return of(run, true);
-                }
-                run.add(part);
-                total += part.load();
+            if (count > 1 && (!filling || total >= FULL || count < run.size())) {
+                return of(run.subList(0, count), true);
+            }
+            List<Part> last = run.subList(Math.max(0, count - GATHERED_CHUNKS), count);
+            if (last.size() == GATHERED_CHUNKS
+                    && last.stream().mapToLong(Part::load).sum() < SHORT) {
+                return of(last, true);
             }
         }
-        return isRipe(run, total, filling) ? of(run, true) : Optional.empty();
+        return Optional.empty();
+    }
+
+    private static List<List<Part>> runsOfShort(BandState band) {
+        List<List<Part>> runs = new ArrayList<>();
+        Part previous = null;
+        for (Part part : base(band)) {
+            if (part.load() < SHORT) {
+                if (previous == null || !adjoins(previous, part, band.floors())) {
+                    runs.add(new ArrayList<>());
+                }
+                runs.getLast().add(part);
+            }
+            previous = part.load() < SHORT ? part : null;
+        }
+        return runs;
     }
 
     static List<Part> base(BandState band) {
@@ -78,15 +93,10 @@ record Compaction(List<Slice> sources, boolean intoBase) {
     }
 
     /** Keys that have no floor will get blocks of their own, which a merged one must not span. */
-    private static boolean continues(Part last, Part next, KeyRangeMap<Long> floors) {
-        return next.load() < SHORT
-                && KeyRange.between(last.block().lastKey(), next.block().firstKey())
-                        .map(between -> floors.gaps(between).isEmpty())
-                        .orElse(true);
-    }
-
-    private static boolean isRipe(List<Part> run, long total, boolean filling) {
-        return run.size() > 1 && (!filling || total >= FULL || run.size() >= MAX_SHORT_NEIGHBOURS);
+    private static boolean adjoins(Part previous, Part next, KeyRangeMap<Long> floors) {
+        return KeyRange.between(previous.block().lastKey(), next.block().firstKey())
+                .map(between -> floors.gaps(between).isEmpty())
+                .orElse(true);
     }
 
     /** Rewrites a block that keeps under a quarter of its rows, or that holds on to a retired dictionary. */

@@ -1,20 +1,13 @@
 /**
- * A shard replica's rows, in DuckDB.
+ * The sample store: for each band of a shard, a list of immutable {@link io.minitable.sample.block blocks}.
  *
- * <p>Each band has a <em>base</em>, a table in the shard's file, and <em>signed rows</em>: for every change since, the
- * row before with sign -1 and the row after with sign +1. Changes wait in a queue until a reader or the background
- * task <em>drains</em> them into the newest <em>generation</em>, a table of a few minutes of signed rows. A
- * <em>fold</em> moves the signed rows up to a <em>cut</em> into the base, and generations below the cut are dropped
- * whole.
+ * <p>Changes wait in a queue, and then become a short block of their new versions and a <i>death</i> for each version
+ * that they replace. A fold only forgets old deaths. Compaction copies rows to other blocks in the background, and no
+ * read can tell. The <i>base</i> is the blocks that each hold a key range of their own; sweeps move changes into it.
  *
- * <p>Invariants:
- *
- * <ul>
- *   <li>The base, its floors and its cut commit together. Nothing else is durable.
- *   <li>A signed row is in the base exactly when its {@code _due} is at or below the cut. A read takes the cut in the
- *       same statement as the base, so folds never wait for reads, nor reads for folds.
- *   <li>Appending never touches DuckDB, so no query or fold can hold a frontier back.
- * </ul>
+ * <p>A band's state is immutable and replaced whole, so readers take no lock. Memory outside the heap is freed only when no
+ * lease covers it. Nothing is durable but what the last checkpoint names, and no file that it names is changed or deleted.
+ * Only the store's own checks and failures make it damaged, never a query's error.
  */
 @NullMarked
 package io.minitable.sample.store;

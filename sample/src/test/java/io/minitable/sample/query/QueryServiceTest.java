@@ -24,7 +24,7 @@ import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ShardStore;
-import io.minitable.sample.store.DuckDbStorage;
+import io.minitable.sample.store.ColumnStorage;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.fragment.PartialAggregate;
@@ -63,7 +63,8 @@ class QueryServiceTest {
     private final List<Throwable> halts = new CopyOnWriteArrayList<>();
     private final AtomicInteger pins = new AtomicInteger();
     private ProcessEnvironment process;
-    private DuckDbStorage storage;
+    private ColumnStorage storage;
+    private QueryService service;
     private ShardStore store;
     private String address;
     private long lastQueryId = 1000;
@@ -93,11 +94,12 @@ class QueryServiceTest {
         process.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
         address = "127.0.0.1:" + port;
         source.write(100);
-        storage = new DuckDbStorage(process, folder);
+        storage = new ColumnStorage(process, folder);
         store = storage.open(1, source.schema());
         store.addBand(0, HashBand.ALL);
         store.replace(0, KeyRange.ALL, source.now(), source.rows(KeyRange.ALL, HashBand.ALL, source.now()));
-        QueryService.start(process, (_, _) -> CompletableFuture.completedFuture(new CountedPin()), storage);
+        service = QueryService.start(
+                process, (_, _) -> CompletableFuture.completedFuture(new CountedPin()), folder.resolve("engine"));
     }
 
     @AfterEach
@@ -107,6 +109,7 @@ class QueryServiceTest {
             assertThat(halts).isEmpty();
             assertThat(store.damaged()).isFalse();
         } finally {
+            service.close();
             storage.close();
             process.close();
         }
@@ -233,9 +236,9 @@ class QueryServiceTest {
         for (int number = 1; page.getMore(); number++) {
             writeAndCount();
             store.fold(0, source.now());
-            // This also asks for a checkpoint, which must not wait for the reader.
             source.addColumn();
             store.setSchema(source.schema());
+            TestReplica.checkpoint(store, store.floors());
             page = Futures.await(fetch(1, number));
             rows += page.getRows().getRowCount();
         }
@@ -260,6 +263,7 @@ class QueryServiceTest {
         CompletableFuture<QueryPage> endless = ask(2, ENDLESS, 0);
         await().atMost(PATIENCE).until(() -> openQueries() == 2);
 
+        TestReplica.checkpoint(store, store.floors());
         store.close();
 
         assertFails(endless, SqlState.UNAVAILABLE);

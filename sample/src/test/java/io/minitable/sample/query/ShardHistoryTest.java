@@ -1,19 +1,23 @@
 package io.minitable.sample.query;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
 import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.StoredRow;
+import io.minitable.sample.replica.ShardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random histories of segments, snapshots, folds, restarts and new columns, in which each key range and band has a
+ * Random histories of segments, snapshots, folds, checkpoints, crashes and new columns, in which each key range and band has a
  * frontier of its own. Every servable read must equal the model's. {@code -Dhistories=N} runs more of them.
  */
 class ShardHistoryTest {
@@ -34,6 +38,8 @@ class ShardHistoryTest {
 
     private final long[][] floors = new long[BANDS][RANGES];
     private final long[][] frontiers = new long[BANDS][RANGES];
+    private long[][] savedFloors = new long[BANDS][RANGES];
+    private long[][] savedFrontiers = new long[BANDS][RANGES];
     private Random random;
     private SourceModel source;
     private TestReplica replica;
@@ -49,9 +55,7 @@ class ShardHistoryTest {
         random = new Random(seed);
         source = new SourceModel(random);
         source.write(60);
-        // Odd seeds have so little memory for changes that most of them go to disk.
-        var settings = Map.of("sample.change_memory", seed % 2 == 0 ? "64MB" : "8KB", "sample.query_threads", "1");
-        try (var opened = new TestReplica(folder, source, settings)) {
+        try (var opened = new TestReplica(folder, source)) {
             replica = opened;
             for (int step = 0; step < STEPS; step++) {
                 step(seed);
@@ -86,6 +90,8 @@ class ShardHistoryTest {
             rebuild(band);
         } else if (choice < 48) {
             audit(band, range);
+        } else if (choice < 52) {
+            checkpoint(band, range);
         } else {
             query(seed);
         }
@@ -139,17 +145,43 @@ class ShardHistoryTest {
         Arrays.setAll(floors[band], range -> floors[band][range] == NONE ? NONE : Math.max(floors[band][range], cut));
     }
 
-    private void restart() {
-        replica.reopen();
-        var stored = replica.shard.floors();
+    /** A segment arrives, and may be applied, between its beginning and its end. */
+    private void checkpoint(int laterBand, int laterRange) {
+        savedFloors = Arrays.stream(floors).map(long[]::clone).toArray(long[][]::new);
+        savedFrontiers = Arrays.stream(frontiers).map(long[]::clone).toArray(long[][]::new);
+        Map<Long, KeyRangeMap<Long>> reached = new TreeMap<>();
         for (int band = 0; band < BANDS; band++) {
+            reached.put((long) band, new KeyRangeMap<>());
             for (int range = 0; range < RANGES; range++) {
-                Long floor = stored.get((long) band).get(BOUNDS.get(range));
-                assertThat(floor == null).isEqualTo(floors[band][range] == NONE);
-                floors[band][range] = floor == null ? NONE : floor;
-                frontiers[band][range] = floors[band][range];
+                if (frontiers[band][range] != NONE) {
+                    reached.get((long) band).put(keys(range, range), frontiers[band][range]);
+                }
             }
         }
+        try (ShardStore.Checkpoint checkpoint = replica.shard.checkpoint(reached)) {
+            source.write(2);
+            forward(laterBand, laterRange, source.now());
+            if (random.nextBoolean()) {
+                replica.runBackgroundWork();
+            }
+            checkpoint.save();
+        }
+    }
+
+    private void restart() {
+        replica.reopen();
+        for (int band = 0; band < BANDS; band++) {
+            floors[band] = timestamps(replica.shard.floors().get((long) band));
+            frontiers[band] = timestamps(replica.shard.savedFrontiers().get((long) band));
+        }
+        assertThat(floors).isDeepEqualTo(savedFloors);
+        assertThat(frontiers).isDeepEqualTo(savedFrontiers);
+    }
+
+    private static long[] timestamps(KeyRangeMap<Long> stored) {
+        return IntStream.range(0, RANGES)
+                .mapToLong(range -> requireNonNullElse(stored.get(BOUNDS.get(range)), NONE))
+                .toArray();
     }
 
     private void rebuild(int band) {

@@ -17,9 +17,7 @@ import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.replica.ShardStore;
 import io.minitable.sample.replica.ShardStore.Snapshot;
-import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -38,10 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StoreTest {
-    private static final String CHANGE_BYTES = "minitable.sample.changes.bytes";
-    private static final Map<String, String> SETTINGS =
-            Map.of("sample.change_memory", "64KB", "sample.scan_threads", "2");
-
     @TempDir
     Path folder;
 
@@ -51,17 +45,13 @@ class StoreTest {
     @BeforeEach
     void open() {
         source.write(100);
-        replica = new TestReplica(folder.resolve("first"), source, SETTINGS);
+        replica = new TestReplica(folder, source);
         replica.snapshotAll();
     }
 
     @AfterEach
     void close() {
         replica.close();
-    }
-
-    private Path shardFolder(String server) {
-        return folder.resolve(server).resolve("shards").resolve("" + TestReplica.SHARD_ID);
     }
 
     @Test
@@ -82,41 +72,6 @@ class StoreTest {
             replica.runBackgroundWork();
         }
         reads.join();
-    }
-
-    @Test
-    void aCrashKeepsWhatWasFoldedAndItsFloorAndNothingElse() throws IOException {
-        long cut = replica.churn(20);
-        replica.churn(20);
-        replica.foldAll(cut);
-
-        Files.createDirectories(shardFolder("copy"));
-        try (var files = Files.list(shardFolder("first"))) {
-            for (Path file : files.toList()) {
-                Files.copy(file, shardFolder("copy").resolve(file.getFileName()));
-            }
-        }
-
-        try (var restarted = new TestReplica(folder.resolve("copy"), source, SETTINGS)) {
-            assertThat(restarted.shard.floors().values()).hasSize(2).allMatch(floors -> floors.get(Key.EMPTY) == cut);
-            restarted.assertAnswers(LISTING, KeyRange.ALL, LARGE, cut);
-        }
-    }
-
-    @Test
-    void changesPastTheMemoryBudgetGoToDiskUntilTheyAreFolded() {
-        for (int round = 0; round < 30; round++) {
-            replica.churn(20);
-            replica.runBackgroundWork();
-        }
-
-        assertThat(replica.gauge(CHANGE_BYTES, "place", "memory")).isLessThan(128 << 10);
-        assertThat(replica.gauge(CHANGE_BYTES, "place", "disk")).isGreaterThan(128 << 10);
-        replica.assertAnswers(LISTING, KeyRange.ALL, LARGE, source.now());
-
-        replica.foldAll(source.now());
-        replica.runBackgroundWork();
-        assertThat(replica.gauge(CHANGE_BYTES, "place", "disk")).isZero();
     }
 
     @Test
@@ -184,33 +139,6 @@ class StoreTest {
 
         replica.forward(0, halves.getFirst(), snapshots.getFirst().at(), source.now());
         replica.assertAnswers(LISTING, KeyRange.ALL, TestReplica.SMALL, source.now());
-    }
-
-    @Test
-    void aQuerysFailureAloneDoesNotMakeTheStoreDamaged() {
-        replica.churn(10);
-        MinitableException ofSpillFile = SqlState.IO_ERROR.error("Could not read a temporary file");
-
-        assertThat(replica.shard.judge(ofSpillFile)).isSameAs(ofSpillFile);
-        assertThat(replica.shard.damaged()).isFalse();
-    }
-
-    @Test
-    void aCorruptFileIsRefusedAndCanBeRebuilt() throws IOException {
-        replica.shard.close();
-        Path file = shardFolder("first").resolve("rows.db");
-        byte[] bytes = Files.readAllBytes(file);
-        for (int offset = 20_000; offset < bytes.length; offset += 100_000) {
-            bytes[offset] ^= 1;
-        }
-        Files.write(file, bytes);
-
-        assertThatThrownBy(() -> replica.storage.open(TestReplica.SHARD_ID, source.schema()))
-                .hasMessageContaining("checksum");
-
-        replica.storage.files().delete(TestReplica.SHARD_ID);
-        assertThat(replica.storage.open(TestReplica.SHARD_ID, source.schema()).floors())
-                .isEmpty();
     }
 
     @Test

@@ -5,21 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
 import io.minitable.core.TableSchema;
+import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowLayout;
+import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.engine.worker.WorkerOptions;
+import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ReadGate;
 import io.minitable.sample.replica.ShardStore;
-import io.minitable.sample.store.DuckDbShard;
-import io.minitable.sample.store.DuckDbStorage;
+import io.minitable.sample.store.ColumnShard;
+import io.minitable.sample.store.ColumnStorage;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import io.minitable.sql.fragment.FragmentSql;
@@ -46,8 +51,11 @@ final class TestReplica implements AutoCloseable {
     final SourceModel source;
     final World world = new World(1);
     final VirtualProcess process;
-    final DuckDbStorage storage;
-    DuckDbShard shard;
+    final ColumnStorage storage;
+    ColumnShard shard;
+
+    private final EngineWorkers workers;
+    private final Engine modelEngine;
 
     record Pin(ShardStore store, List<Long> bandIds) implements PinnedRead {
         @Override
@@ -57,10 +65,14 @@ final class TestReplica implements AutoCloseable {
         public void close() {}
     }
 
-    TestReplica(Path folder, SourceModel source, Map<String, String> settings) {
+    TestReplica(Path folder, SourceModel source) {
         this.source = source;
-        process = world.start("sample", new Settings(settings));
-        storage = new DuckDbStorage(process, folder);
+        process = world.start("sample", Settings.defaults());
+        storage = new ColumnStorage(process, folder);
+        var options = new WorkerOptions(256 << 20, 2, Duration.ofMinutes(1), false, List.of());
+        workers = new EngineWorkers(
+                folder.resolve("workers"), options, Thread::startVirtualThread, process.meters(), "sample");
+        modelEngine = Engine.open(folder.resolve("model"), 256 << 20, 1);
         shard = storage.open(SHARD_ID, source.schema());
         IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));
     }
@@ -91,17 +103,21 @@ final class TestReplica implements AutoCloseable {
         IntStream.range(0, BANDS.size()).forEach(band -> shard.fold(band, cut));
     }
 
-    double gauge(String name, String... tags) {
-        return process.meters().get(name).tags(tags).gauge().value();
-    }
-
     void runBackgroundWork() {
         world.runFor(Duration.ofMillis(300));
     }
 
+    static void checkpoint(ShardStore store, Map<Long, KeyRangeMap<Long>> frontiers) {
+        try (ShardStore.Checkpoint checkpoint = store.checkpoint(frontiers)) {
+            checkpoint.save();
+        }
+    }
+
+    /** Loses what no checkpoint has, as a crash does. */
     void reopen() {
         shard.close();
         shard = storage.open(SHARD_ID, source.schema());
+        IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));
     }
 
     Pin pin(Rate rate) {
@@ -119,7 +135,7 @@ final class TestReplica implements AutoCloseable {
                 new ReadGate.Read(1, keys, rate, at, source.schema().columns().size());
         List<Object[]> rows = new ArrayList<>();
         try (var pages = new ShardQuery(query, read, pin(rate), _ -> {});
-                EngineSession session = storage.engine().session()) {
+                WorkerSession session = workers.session()) {
             QueryPage page;
             do {
                 page = pages.next(session);
@@ -145,7 +161,7 @@ final class TestReplica implements AutoCloseable {
         types.forEach(_ -> names.add("c" + names.size()));
         types.add("BIGINT");
         names.add("_commit_ts");
-        try (EngineSession session = storage.engine().session()) {
+        try (EngineSession session = modelEngine.session()) {
             session.load("model", types, rows);
             String sql = FragmentSql.select(Fragments.decode(query), "model AS m(" + String.join(",", names) + ")");
             List<Object[]> answer = session.queryAll(sql);
@@ -179,6 +195,8 @@ final class TestReplica implements AutoCloseable {
 
     @Override
     public void close() {
+        workers.close();
+        modelEngine.close();
         storage.close();
     }
 }

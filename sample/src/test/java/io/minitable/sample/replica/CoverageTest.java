@@ -21,7 +21,7 @@ import net.jqwik.api.Property;
 class CoverageTest {
     private static final int KEYS = 12;
 
-    private final Coverage coverage = new Coverage(range(0, KEYS), new KeyRangeMap<>());
+    private final Coverage coverage = new Coverage(range(0, KEYS), new KeyRangeMap<>(), new KeyRangeMap<>());
 
     /** The same rules, with a floor and a frontier for each single key. */
     private static final class Naive {
@@ -54,7 +54,7 @@ class CoverageTest {
     @Property(tries = 500)
     void agreesWithANaiveTwinOverAnyHistoryOfRanges(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        Coverage fast = new Coverage(range(0, KEYS), new KeyRangeMap<>());
+        Coverage fast = new Coverage(range(0, KEYS), new KeyRangeMap<>(), new KeyRangeMap<>());
         Naive naive = new Naive();
         for (long now = 10; now < 150; now++) {
             int start = random.nextInt(KEYS);

@@ -12,7 +12,7 @@ import io.minitable.core.Settings;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
-import io.minitable.sample.store.DuckDbStorage;
+import io.minitable.sample.store.ColumnStorage;
 import io.minitable.simulation.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ class LargeFoldTest {
 
     @RepeatedTest(3)
     void aReadThatBeginsDuringAFoldSeesEachRowOnce(@TempDir Path folder) {
-        try (ShardStorage storage = new DuckDbStorage(new World(1).start("sample", Settings.defaults()), folder)) {
+        try (ShardStorage storage = new ColumnStorage(new World(1).start("sample", Settings.defaults()), folder)) {
             ShardStore store = filled(storage, ROWS);
             for (long at = 2; at < 2 + FOLDS; at++) {
                 long time = at;
@@ -68,7 +68,7 @@ class LargeFoldTest {
     void aFoldEndsWhenManyGenerationsOverlapInTime(@TempDir Path folder) {
         long spanMicros = 300_000_000;
         int generations = 7;
-        try (ShardStorage storage = new DuckDbStorage(new World(1).start("sample", Settings.defaults()), folder)) {
+        try (ShardStorage storage = new ColumnStorage(new World(1).start("sample", Settings.defaults()), folder)) {
             ShardStore store = filled(storage, 2L * generations);
             for (int i = 0; i < generations; i++) {
                 long now = (i + 1) * spanMicros;

@@ -172,20 +172,48 @@ class SampleServerTest {
     }
 
     @Test
-    void afterACrashTheFrontierIsTheFloorWhateverWasAcknowledged() {
+    void afterACrashTheReplicaIsAsAtItsLastCheckpointWhateverWasAcknowledged() {
         RowChange folded = change(row(90, "first"), 120, "second");
-        RowChange lost = change(row(120, "second"), 195, "third");
-        deliver(100, 200, folded, lost);
+        RowChange recent = change(row(120, "second"), 195, "third");
+        RowChange lost = change(row(195, "third"), 205, "fourth");
+        deliver(100, 200, folded, recent);
         watermark = 200;
         world.runFor(SOME_FOLDS);
+        deliver(200, 210, lost);
 
         process.crash();
         start();
 
-        assertThat(deliver(200, 201)).extracting(Gap::getFrontier).containsExactly(seconds(190));
-        assertFails(SqlState.UNAVAILABLE, () -> read(200));
-        deliver(100, 200, folded, lost);
+        assertFails(SqlState.TOO_STALE, () -> read(189));
+        assertThat(read(190)).containsExactly(row(120, "second"));
         assertThat(read(200)).containsExactly(row(195, "third"));
+        assertThat(deliver(210, 211)).extracting(Gap::getFrontier).containsExactly(seconds(200));
+        assertFails(SqlState.UNAVAILABLE, () -> read(210));
+        deliver(100, 210, folded, recent, lost);
+        assertThat(read(210)).containsExactly(row(205, "fourth"));
+    }
+
+    @Test
+    void aCleanStopKeepsAllThatWasApplied() {
+        deliver(100, 110, change(row(90, "first"), 105, "second"));
+        world.await(server.shutDown());
+        process.crash();
+        start();
+
+        assertThat(read(110)).containsExactly(row(105, "second"));
+    }
+
+    @Test
+    void theChangesThatSurviveACrashAreStillCheckedAgainstTheSourcesHistory() {
+        deliver(100, 110, change(row(90, "first"), 105, "lost"));
+        world.runFor(SOME_FOLDS);
+        process.crash();
+        start();
+
+        branches = Lineages.branch(branches, 1, seconds(102));
+        assertThat(deliver(102, 120)).extracting(Gap::getDeclined).containsExactly(true);
+        world.runFor(SECOND);
+        assertThat(disk.aside()).extracting(Aside::defect).containsExactly(Defect.LOST_HISTORY);
     }
 
     @Test
@@ -228,7 +256,7 @@ class SampleServerTest {
     }
 
     @Test
-    void aStoreFromBeforeLineagesIsCheckedByItsFloors() {
+    void aStoreThatLostItsRecordIsCheckedByItsFrontiers() {
         process.crash();
         disk.saveHistory(SHARD, ByteString.EMPTY);
         start();
