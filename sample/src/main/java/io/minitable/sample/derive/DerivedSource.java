@@ -31,6 +31,7 @@ abstract class DerivedSource implements Source {
                 : deriver.compute(expression, this, rows);
     }
 
+    @Override
     public void release() {
         scratch.release();
     }

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** {@code extract}, {@code date_part} and {@code date_trunc}, whose field must be a constant. */
-final class TimeFields {
+public final class TimeFields {
     static final long DAY_MICROS = 86_400_000_000L;
 
     private static final Set<String> CLOCK_FIELDS = Set.of("hour", "minute", "second", "millisecond", "microsecond");
@@ -75,7 +75,7 @@ final class TimeFields {
     }
 
     /** The field's usual name, or nothing while it is a parameter. */
-    private static String field(Scalar argument) {
+    public static String field(Scalar argument) {
         String name = argument instanceof Constant(String text, var _) ? text.toLowerCase(Locale.ROOT) : "";
         String singular = name.length() > 2 && name.endsWith("s") ? name.substring(0, name.length() - 1) : name;
         return SPELLINGS.getOrDefault(singular, singular);

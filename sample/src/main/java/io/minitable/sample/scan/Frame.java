@@ -1,0 +1,93 @@
+package io.minitable.sample.scan;
+
+import io.minitable.sample.block.Bitmaps;
+import io.minitable.sample.block.Block;
+import io.minitable.sample.block.BlockColumn;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A source in the course of one scan: the rows that are still wanted, and the columns that have been asked for. */
+final class Frame {
+    private final Source source;
+    private final @Nullable Block block;
+    private final long[] wanted;
+    private final Map<Scalar, Computed> columns = new HashMap<>();
+
+    /** If set, it has fewer rows than {@link #wanted}, which is brought up to date only when it is needed. */
+    private @Nullable Selection live;
+
+    /** {@code block} is the one whose rows and numbering the source has, if any. */
+    Frame(Source source, @Nullable Block block, long[] wanted) {
+        this.source = source;
+        this.block = block;
+        this.wanted = wanted;
+    }
+
+    Source source() {
+        return source;
+    }
+
+    /** Loads its rows into a selection, and from then on wants only those that remain there. */
+    void attach(Selection rows) {
+        rows.load(this, wanted);
+        live = rows;
+    }
+
+    /** Frees the selection for other work, and gives a bitmap of the rows that remained. */
+    long[] detach() {
+        long[] rows = wanted();
+        live = null;
+        return rows;
+    }
+
+    private long[] wanted() {
+        if (live != null) {
+            live.store(wanted);
+        }
+        return wanted;
+    }
+
+    /** Whether the expression is a column of blocks. */
+    static boolean isStored(Scalar scalar) {
+        return scalar instanceof Variable variable
+                && (Columns.isStored(variable)
+                        || variable.equals(Columns.HASH)
+                        || variable.equals(Columns.COMMIT_TIMESTAMP));
+    }
+
+    static BlockColumn stored(Block block, Variable variable) {
+        if (Columns.isStored(variable)) {
+            return block.column(variable.id());
+        }
+        return variable.equals(Columns.HASH) ? block.hashes() : block.commits();
+    }
+
+    Computed column(Scalar scalar) {
+        return block != null && isStored(scalar)
+                ? Computed.of(stored(block, (Variable) scalar))
+                : columns.computeIfAbsent(scalar, _ -> source.column(scalar, wanted()));
+    }
+
+    /** The column, after a check that it fails for none of these rows. */
+    BlockColumn column(Scalar scalar, int... rows) {
+        Computed computed = column(scalar);
+        Computed.Failures failures = computed.failures();
+        for (int i = 0; failures != null && i < rows.length; i++) {
+            if (Bitmaps.get(failures.rows(), rows[i])) {
+                throw failures.errors().apply(rows[i]);
+            }
+        }
+        return computed.values();
+    }
+
+    /** The same source with only some of its rows, so that further columns are computed for no others. */
+    Frame narrowed(long[] rows) {
+        var narrow = new Frame(source, block, rows);
+        narrow.columns.putAll(columns);
+        return narrow;
+    }
+}

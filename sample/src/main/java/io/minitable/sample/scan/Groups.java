@@ -1,0 +1,284 @@
+package io.minitable.sample.scan;
+
+import io.minitable.sample.block.Bitmaps;
+import io.minitable.sample.block.Block;
+import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.CodedColumn;
+import io.minitable.sample.block.Dictionary;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups of a fragment, and the states of their aggregates. Aggregates with the same {@code FILTER} share a {@link
+ * Lane}, and those that also have the same arguments share an {@link Input}, so nothing is computed or counted twice.
+ */
+final class Groups {
+    /** Groups that have lost all their rows stay in the table, up to this many more than there are others. */
+    private static final int MAX_EMPTY_GROUPS = 1024;
+
+    private final List<Scalar> keys;
+    private final List<StringPool> pools;
+    private final GroupTable table;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Accumulator> accumulators = new ArrayList<>();
+    private final List<Result> results = new ArrayList<>();
+    private final BitSet shrunk = new BitSet();
+    private int capacity;
+
+    /** The rows that pass a filter. The first lane has them all. */
+    record Lane(Scalar filter, Counts rows, List<Input> inputs) {}
+
+    /** {@code nulls} counts the rows of its lane for which an argument is NULL. */
+    record Input(List<Scalar> arguments, Counts nulls, Map<PartialAggregate.Function, Accumulator> states) {}
+
+    /** An aggregate. It is a count if it has no state. */
+    private record Result(
+            Lane lane, @Nullable Input input, @Nullable Accumulator state) {
+        long rows(int group) {
+            return lane.rows.get(group) - (input == null ? 0 : input.nulls.get(group));
+        }
+    }
+
+    /** Groups with the same pools, one for each key, can be merged. */
+    Groups(Fragment fragment, List<StringPool> pools) {
+        this.keys = fragment.outputs();
+        this.pools = pools;
+        this.table = new GroupTable(keys.size());
+        lane(Constant.TRUE);
+        fragment.aggregates().stream()
+                .filter(aggregate -> aggregate.function() != PartialAggregate.Function.COUNT)
+                .forEach(this::result);
+        fragment.aggregates().forEach(aggregate -> results.add(result(aggregate)));
+        makeRoom();
+    }
+
+    private Lane lane(Scalar filter) {
+        return find(
+                lanes,
+                lane -> lane.filter.equals(filter),
+                () -> new Lane(filter, register(new Counts()), new ArrayList<>()));
+    }
+
+    private static <T> T find(List<T> known, Predicate<T> wanted, Supplier<T> maker) {
+        return known.stream().filter(wanted).findFirst().orElseGet(() -> {
+            known.add(maker.get());
+            return known.getLast();
+        });
+    }
+
+    private <T extends Accumulator> T register(T accumulator) {
+        accumulators.add(accumulator);
+        return accumulator;
+    }
+
+    private Result result(PartialAggregate aggregate) {
+        Scalar filter = Objects.requireNonNullElse(aggregate.filter(), Constant.TRUE);
+        List<Scalar> arguments = aggregate.arguments().stream().distinct().toList();
+        Predicate<Input> same = input -> input.arguments.equals(arguments);
+        if (aggregate.function() != PartialAggregate.Function.COUNT) {
+            Lane lane = lane(filter);
+            Input input =
+                    find(lane.inputs, same, () -> new Input(arguments, register(new Counts()), new LinkedHashMap<>()));
+            return new Result(
+                    lane, input, input.states.computeIfAbsent(aggregate.function(), _ -> register(stateOf(aggregate))));
+        }
+        for (Lane lane : lanes) {
+            if (lane.filter.equals(filter) && lane.inputs.stream().anyMatch(same)) {
+                return new Result(
+                        lane, lane.inputs.stream().filter(same).findFirst().orElseThrow(), null);
+            }
+        }
+        List<Scalar> conditions = new ArrayList<>(List.of(filter));
+        arguments.forEach(argument ->
+                conditions.add(new Call("not", List.of(ConditionCompiler.isNull(argument)), SqlType.BOOLEAN)));
+        return new Result(
+                lane(arguments.isEmpty() ? filter : new Call("and", conditions, SqlType.BOOLEAN)), null, null);
+    }
+
+    private static Accumulator stateOf(PartialAggregate aggregate) {
+        Domain domain = Domain.of(aggregate.arguments().getFirst());
+        boolean least = aggregate.function() == PartialAggregate.Function.MIN;
+        return switch (aggregate.function()) {
+            case COUNT -> throw new IllegalArgumentException("a count has no state");
+            case SUM -> domain == Domain.FLOAT ? new FloatSums() : new IntegerSums();
+            case MIN, MAX ->
+                domain == Domain.BYTES ? new StringExtremes(least) : new Extremes(least, domain == Domain.FLOAT);
+            case CO_MOMENT -> new CoMoments();
+            case VALUE_COUNTS -> new ValueTallies(domain == Domain.FLOAT);
+        };
+    }
+
+    Grouping grouping(Compiler compiler, long expectedRows) {
+        return new Grouping(compiler, keys, pools, table, expectedRows);
+    }
+
+    List<Lane> lanes() {
+        return lanes;
+    }
+
+    /** Gives the groups that are new in the table their states. */
+    void makeRoom() {
+        if (table.size() > capacity) {
+            capacity = Math.max(table.size(), capacity + capacity / 2);
+            accumulators.forEach(accumulator -> accumulator.grow(capacity));
+        }
+    }
+
+    void merge(Groups other) {
+        int[] into = table.addAll(other.table);
+        makeRoom();
+        for (int i = 0; i < accumulators.size(); i++) {
+            accumulators.get(i).merge(other.accumulators.get(i), into);
+        }
+    }
+
+    /** Notes the groups that rows are removed from. */
+    void shrink(Updates rows) {
+        int[] groups = rows.groups();
+        for (int i = 0; i < rows.count(); i++) {
+            shrunk.set(groups[i]);
+        }
+    }
+
+    /** Ends the removal of rows, and says whether the groups are still exact and worth keeping. */
+    boolean settle() {
+        for (Result result : results) {
+            for (int group = -1; result.state != null && (group = shrunk.nextSetBit(group + 1)) >= 0; ) {
+                if (!result.state.settle(group, result.rows(group))) {
+                    return false;
+                }
+            }
+        }
+        boolean unchanged = shrunk.isEmpty();
+        shrunk.clear();
+        if (unchanged) {
+            return true;
+        }
+        long live = IntStream.range(0, table.size()).filter(this::exists).count();
+        return !table.metNegativeZero() && table.size() - live <= live + MAX_EMPTY_GROUPS;
+    }
+
+    private boolean exists(int group) {
+        return keys.isEmpty() || lanes.getFirst().rows.get(group) > 0;
+    }
+
+    int size() {
+        return table.size();
+    }
+
+    /** Whether they can be used under a view that was opened before this call. */
+    boolean areReadable() {
+        return pools.stream().allMatch(StringPool::isReadable);
+    }
+
+    /** Drops what only a running query needs. */
+    void trim() {
+        pools.forEach(StringPool::dropTranslations);
+        for (Accumulator accumulator : accumulators) {
+            if (accumulator instanceof ValueTallies tallies) {
+                tallies.forgetResults();
+            }
+        }
+    }
+
+    /** Without the pools, which it may share. */
+    long sizeBytes() {
+        long bytes = table.sizeBytes();
+        for (Accumulator accumulator : accumulators) {
+            bytes += accumulator.sizeBytes();
+        }
+        return bytes;
+    }
+
+    long poolBytes() {
+        return pools.stream().mapToLong(StringPool::sizeBytes).sum();
+    }
+
+    /** The groups as rows, whose variables are the fragment's results. A column that has been made stays as it is. */
+    List<Frame> frames() {
+        List<Frame> frames = new ArrayList<>();
+        for (int from = 0; from < table.size(); from += Block.MAX_ROWS) {
+            var source = new Range(from, Math.min(Block.MAX_ROWS, table.size() - from));
+            long[] rows = Bitmaps.none(source.count);
+            for (int i = 0; i < source.count; i++) {
+                rows[i >>> 6] |= (exists(from + i) ? 1L : 0L) << i;
+            }
+            frames.add(new Frame(source, null, rows));
+        }
+        return frames;
+    }
+
+    private final class Range implements Source {
+        private final int from;
+        private final int count;
+
+        Range(int from, int count) {
+            this.from = from;
+            this.count = count;
+        }
+
+        @Override
+        public int rowCount() {
+            return count;
+        }
+
+        @Override
+        public Computed column(Scalar expression, long[] rows) {
+            if (!(expression instanceof Variable variable)) {
+                throw new Unsupported("having");
+            }
+            int position = Columns.resultPosition(variable);
+            if (position < keys.size()) {
+                return Computed.of(key(position, nulls(rows, group -> table.isNull(group, position))));
+            }
+            Result result = results.get(position - keys.size());
+            return Computed.of(
+                    result.state == null
+                            ? ResultColumns.integers(from, count, nulls(rows, _ -> false), result::rows)
+                            : result.state.column(from, count, nulls(rows, group -> result.rows(group) == 0)));
+        }
+
+        private long[] nulls(long[] wanted, IntPredicate isNull) {
+            long[] nulls = Bitmaps.all(count);
+            for (int word = 0; word < nulls.length; word++) {
+                for (long left = wanted[word]; left != 0; left &= left - 1) {
+                    int row = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+                    nulls[word] ^= (isNull.test(from + row) ? 0L : 1L) << row;
+                }
+            }
+            return nulls;
+        }
+
+        private BlockColumn key(int position, long[] nulls) {
+            IntToLongFunction number = group -> table.key(group, position);
+            StringPool pool = pools.get(position);
+            Dictionary dictionary = pool.onlyDictionary();
+            return switch (Domain.of(keys.get(position))) {
+                case INTEGER -> ResultColumns.integers(from, count, nulls, number);
+                case FLOAT -> ResultColumns.floats(from, count, nulls, number);
+                default ->
+                    dictionary == null
+                            ? ResultColumns.strings(from, count, nulls, group -> pool.string(number.applyAsLong(group)))
+                            : new CodedColumn(ResultColumns.integers(from, count, nulls, number), dictionary);
+            };
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.minitable.sample.scan;
+
+import io.minitable.sample.block.Bitmaps;
+import io.minitable.sample.block.ByteValues;
+import io.minitable.sample.block.FloatColumn;
+import io.minitable.sample.block.IntegerColumn;
+import io.minitable.sample.block.PlainColumn;
+import java.lang.foreign.Arena;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+
+/** Makes the results of some groups into the columns of a source. A group in the bitmap {@code nulls} is not asked for. */
+final class ResultColumns {
+    private ResultColumns() {}
+
+    static IntegerColumn integers(int from, int count, long[] nulls, IntToLongFunction number) {
+        long[] numbers = new long[count];
+        for (int i = 0; i < count; i++) {
+            numbers[i] = Bitmaps.get(nulls, i) ? 0 : number.applyAsLong(from + i);
+        }
+        return IntegerColumn.of(numbers, nulls, count, Arena.ofAuto());
+    }
+
+    static FloatColumn floats(int from, int count, long[] nulls, IntToLongFunction bits) {
+        double[] numbers = new double[count];
+        for (int i = 0; i < count; i++) {
+            numbers[i] = Bitmaps.get(nulls, i) ? 0 : Double.longBitsToDouble(bits.applyAsLong(from + i));
+        }
+        return FloatColumn.of(numbers, nulls, count, Double.BYTES, Arena.ofAuto());
+    }
+
+    static PlainColumn strings(int from, int count, long[] nulls, IntFunction<byte[]> string) {
+        var strings = new ByteValues(count);
+        for (int i = 0; i < count; i++) {
+            if (!Bitmaps.get(nulls, i)) {
+                strings.set(i, string.apply(from + i));
+            }
+        }
+        return PlainColumn.of(strings, false, Arena.ofAuto());
+    }
+}

@@ -1,0 +1,132 @@
+package io.minitable.sample.scan;
+
+import io.minitable.sample.block.Block;
+import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.Slice;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Step;
+import io.minitable.sql.tree.Scalar;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The parallel passes of one query over blocks, within its share of memory. */
+final class Scan {
+    private final ScanPool pool;
+    private final Deriver deriver;
+    private final MemoryBudget.Account memory;
+    private final Runnable checkpoint;
+
+    /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
+    Scan(ScanPool pool, Deriver deriver, MemoryBudget.Account memory, Runnable checkpoint) {
+        this.pool = pool;
+        this.deriver = deriver;
+        this.memory = memory;
+        this.checkpoint = checkpoint;
+    }
+
+    /** Makes the sink of one thread. */
+    interface Sinks<S extends Sink> {
+        S make(Compiler compiler, long expectedRows);
+    }
+
+    /** One thread's way from blocks to a sink. */
+    final class Worker<S extends Sink> implements Consumer<Slice>, Sink {
+        private final S sink;
+        private final Pipeline pipeline;
+        private long accountedBytes;
+
+        private Worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
+            this.sink = sink;
+            this.pipeline = new Pipeline(compiler, filter, steps, deriver, this);
+        }
+
+        S sink() {
+            return sink;
+        }
+
+        @Override
+        public void accept(Slice slice) {
+            run(slice, Condition.ALWAYS);
+        }
+
+        @Nullable
+        Source run(Slice slice, Condition only) {
+            checkpoint.run();
+            return pipeline.run(slice, only);
+        }
+
+        void run(Frame frame) {
+            checkpoint.run();
+            pipeline.run(frame);
+        }
+
+        @Override
+        public boolean accept(Selection rows) {
+            boolean holds = sink.accept(rows);
+            account();
+            checkpoint.run();
+            return holds;
+        }
+
+        private void account() {
+            long growth = sink.sizeBytes() - accountedBytes;
+            accountedBytes += growth;
+            memory.add(growth);
+        }
+
+        @Override
+        public Condition demand(Block block) {
+            return sink.demand(block);
+        }
+
+        @Override
+        public long sizeBytes() {
+            return accountedBytes;
+        }
+    }
+
+    <S extends Sink> Worker<S> worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
+        return new Worker<>(compiler, filter, steps, sink);
+    }
+
+    /** Puts the rows that pass a fragment's filter and steps into sinks, in parallel, and merges those into one. */
+    <S extends Sink> S run(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, S> merger) {
+        Condition filter = new Condition.All(new Compiler(true).conditions().all(fragment.filter(), true));
+        List<Slice> units =
+                slices.stream().filter(slice -> filter.mayKeep(slice.block())).toList();
+        long rows = units.stream().mapToLong(Slice::maxRows).sum();
+        Supplier<Worker<S>> workers = () -> {
+            var compiler = new Compiler(true);
+            return worker(compiler, fragment.filter(), fragment.steps(), sinks.make(compiler, rows));
+        };
+        List<Worker<S>> all = new ArrayList<>(pool.run(units, workers.get(), workers));
+        all.sort(Comparator.comparingLong(Worker::sizeBytes));
+        Worker<S> largest = all.removeLast();
+        while (!all.isEmpty()) {
+            checkpoint.run();
+            Worker<S> other = all.removeLast();
+            merger.accept(largest.sink, other.sink);
+            memory.add(-other.accountedBytes);
+            largest.account();
+        }
+        return largest.sink;
+    }
+
+    /** The outputs of the rows that some frames want, which stay as they are whatever becomes of the frames' sources. */
+    List<Results.Part> parts(List<Frame> frames, List<? extends Scalar> outputs) {
+        List<Results.Part> parts = new ArrayList<>();
+        for (Frame frame : frames) {
+            checkpoint.run();
+            parts.add(Results.Part.of(frame, outputs));
+            memory.add(parts.getLast().columns().stream()
+                    .mapToLong(BlockColumn::sizeBytes)
+                    .sum());
+        }
+        return parts;
+    }
+}

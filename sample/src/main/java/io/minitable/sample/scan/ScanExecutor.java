@@ -1,0 +1,187 @@
+package io.minitable.sample.scan;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.sample.block.Block;
+import io.minitable.sample.block.ShardView;
+import io.minitable.sample.block.Slice;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.Step;
+import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Runs the fragments of a sample server's queries. Any thread may use it. */
+public final class ScanExecutor {
+    private final ScanPool pool;
+    private final MemoryBudget memory;
+    private final GroupCache cache;
+
+    /** {@code workBytes} is for the queries that are running, and {@code reuseBytes} for the groups of earlier ones. */
+    public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes) {
+        this.pool = pool;
+        this.memory = new MemoryBudget(workBytes);
+        this.cache = new GroupCache(reuseBytes);
+    }
+
+    public long workBytes() {
+        return memory.usedBytes();
+    }
+
+    public long reuseBytes() {
+        return cache.sizeBytes();
+    }
+
+    /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
+    public Query open(ShardView view, Deriver deriver, Runnable checkpoint) {
+        return new Query(view, deriver, checkpoint);
+    }
+
+    /** One query. It holds its memory until it is closed. */
+    public final class Query implements AutoCloseable {
+        private final ShardView view;
+        private final Runnable checkpoint;
+        private final MemoryBudget.Account account = memory.new Account();
+        private final Scan scan;
+
+        private Query(ShardView view, Deriver deriver, Runnable checkpoint) {
+            this.view = view;
+            this.checkpoint = checkpoint;
+            this.scan = new Scan(pool, deriver, account, checkpoint);
+        }
+
+        /**
+         * Runs a fragment and keeps nothing. It throws {@link Unsupported} if there is no way to; so may the results, but
+         * only if the deriver does.
+         */
+        public Results run(Fragment fragment) {
+            check(fragment);
+            return fragment.aggregated() ? results(fragment, aggregate(fragment), false) : list(fragment);
+        }
+
+        /**
+         * As {@link #run}, but starts from the groups of an earlier query if it can, and keeps these for a later one.
+         *
+         * @param queryBytes about what the fragment takes in memory
+         */
+        public Results runWithReuse(Fragment fragment, long queryBytes) {
+            if (!fragment.aggregated()) {
+                return run(fragment);
+            }
+            check(fragment);
+            Window window = Window.of(fragment.filter());
+            GroupCache.Claim claim = cache.claim(fragment, view, window);
+            KeptGroups kept = claim.kept();
+            kept.lock(checkpoint);
+            try {
+                Groups earlier = kept.take(scan, fragment, view, window);
+                Groups groups = earlier == null ? aggregate(fragment) : earlier;
+                kept.keep(groups, view, window);
+                return results(fragment, groups, earlier != null);
+            } finally {
+                claim.weigh(queryBytes);
+                kept.unlock();
+            }
+        }
+
+        private static void check(Fragment fragment) {
+            if (fragment.scalars().stream().anyMatch(Scalars::isVolatile)) {
+                throw new Unsupported("volatile");
+            }
+            if (fragment.results().stream().anyMatch(result -> Domain.of(result) == Domain.UNSUPPORTED)) {
+                throw Domain.unsupported();
+            }
+        }
+
+        private Groups aggregate(Fragment fragment) {
+            List<StringPool> pools =
+                    fragment.outputs().stream().map(_ -> new StringPool()).toList();
+            try {
+                return scan.run(
+                                fragment,
+                                largestFirst(view.slices()),
+                                (compiler, rows) -> new Aggregator(compiler, new Groups(fragment, pools), rows),
+                                (into, other) -> into.groups().merge(other.groups()))
+                        .groups();
+            } catch (MinitableException failure) {
+                boolean countsValues = fragment.aggregates().stream()
+                        .anyMatch(aggregate -> aggregate.function() == PartialAggregate.Function.VALUE_COUNTS);
+                throw countsValues && failure.is(SqlState.OUT_OF_MEMORY) ? ValueCounts.tooLarge() : failure;
+            }
+        }
+
+        /** The first block's dictionaries are adopted, and the last blocks should keep nobody waiting. */
+        private static List<Slice> largestFirst(List<Slice> slices) {
+            return slices.stream()
+                    .sorted(Comparator.comparing(slice -> slice.maxRows() < Block.MAX_ROWS / 4))
+                    .toList();
+        }
+
+        /** Copies out the groups that pass {@code HAVING} and are among the top. */
+        private Results results(Fragment fragment, Groups groups, boolean reused) {
+            var compiler = new Compiler(true);
+            Fragment.Top top = fragment.top();
+            var all = new Listing.Collector();
+            TopRows first = top == null
+                    ? null
+                    : new TopRows(compiler, new TopRows.Shared(top, result -> result), groups.size());
+            try {
+                Scan.Worker<Sink> worker =
+                        scan.worker(compiler, fragment.having(), List.of(), first == null ? all : first);
+                groups.frames().forEach(worker::run);
+                Deque<Results.Part> parts = new ArrayDeque<>(
+                        scan.parts(first == null ? List.copyOf(all.frames) : first.winners(), fragment.results()));
+                return new Results(fragment.results(), parts::poll, Long.MAX_VALUE, reused);
+            } finally {
+                groups.trim();
+            }
+        }
+
+        private Results list(Fragment whole) {
+            Map<Variable, Scalar> outputs = new HashMap<>();
+            whole.results()
+                    .forEach(result -> outputs.put(result, whole.outputs().get(Columns.resultPosition(result))));
+            UnaryOperator<Scalar> meaning = scalar -> Trees.substitute(scalar, outputs);
+            List<Step> steps = new ArrayList<>(whole.steps());
+            whole.having().forEach(condition -> steps.add(new Step.Filter(meaning.apply(condition))));
+            var fragment = new Fragment(whole.filter(), steps, whole.outputs(), false, List.of(), List.of(), null);
+            Fragment.Top top = whole.top();
+            if (top == null || (top.order().isEmpty() && top.partition().isEmpty())) {
+                var rows = new Listing(scan, fragment, view.slices());
+                return new Results(whole.results(), rows, top == null ? Long.MAX_VALUE : top.count(), false);
+            }
+            var shared = new TopRows.Shared(top, meaning);
+            List<Slice> slices = largestFirst(view.slices());
+            if (top.partition().isEmpty()) {
+                slices = slices.stream()
+                        .sorted(Comparator.comparingLong(slice -> shared.bestRank(slice.block())))
+                        .toList();
+            }
+            TopRows first =
+                    scan.run(fragment, slices, (compiler, rows) -> new TopRows(compiler, shared, rows), TopRows::merge);
+            Deque<Frame> winners = new ArrayDeque<>(first.winners());
+            return new Results(
+                    whole.results(),
+                    () -> winners.isEmpty() ? null : Results.Part.of(winners.remove(), whole.outputs()),
+                    Long.MAX_VALUE,
+                    false);
+        }
+
+        @Override
+        public void close() {
+            account.close();
+        }
+    }
+}

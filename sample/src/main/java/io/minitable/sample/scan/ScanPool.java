@@ -1,0 +1,154 @@
+package io.minitable.sample.scan;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that help queries through their blocks. A query's own thread starts alone, and calls for helpers when what is
+ * left will take long enough to repay them, as each has state to merge. After each turn a helper goes to the back of the queue.
+ */
+public final class ScanPool implements AutoCloseable {
+    private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+
+    /** The least work that is worth another thread. */
+    private final long helperNanos;
+
+    private final int threads;
+    private final ExecutorService helpers;
+
+    public ScanPool(int threads) {
+        this(threads, Duration.ofMillis(4));
+    }
+
+    ScanPool(int threads, Duration leastShare) {
+        this.helperNanos = leastShare.toNanos();
+        this.threads = threads;
+        this.helpers = Executors.newFixedThreadPool(
+                threads, Thread.ofPlatform().name("sample-scan-", 0).daemon().factory());
+    }
+
+    /**
+     * Gives each unit to one of several workers, in order, and returns when all are done. A worker is used by one thread at a
+     * time. The first failure stops the others at their next unit, and is thrown.
+     *
+     * @param first the worker of the calling thread
+     * @param more makes a helper's worker
+     */
+    <U, W extends Consumer<U>> List<W> run(List<U> units, W first, Supplier<W> more) {
+        return new Job<>(units, more).run(first);
+    }
+
+    @Override
+    public void close() {
+        helpers.shutdown();
+    }
+
+    private final class Job<U, W extends Consumer<U>> {
+        private final List<U> units;
+        private final Supplier<W> more;
+        private final AtomicInteger next = new AtomicInteger();
+        private final List<W> workers = new ArrayList<>();
+        private int busyHelpers;
+        private @Nullable Throwable failure;
+
+        Job(List<U> units, Supplier<W> more) {
+            this.units = units;
+            this.more = more;
+        }
+
+        List<W> run(W first) {
+            workers.add(first);
+            long startNanos = System.nanoTime();
+            int called = 0;
+            for (int done = 1; step(first); done++) {
+                int left = units.size() - next.get();
+                long leftNanos = (System.nanoTime() - startNanos) / done * left;
+                for (; called < Math.min(Math.min(threads, left) - 1, leftNanos / helperNanos); called++) {
+                    helpers.execute(() -> help(null));
+                }
+            }
+            awaitHelpers();
+            if (failure != null) {
+                Throwables.throwIfUnchecked(failure);
+            }
+            return workers;
+        }
+
+        private boolean step(W worker) {
+            int unit = next.getAndIncrement();
+            try {
+                if (unit < units.size()) {
+                    worker.accept(units.get(unit));
+                    return true;
+                }
+            } catch (RuntimeException | Error thrown) {
+                fail(thrown);
+            }
+            return false;
+        }
+
+        private void help(@Nullable W known) {
+            if (!enter()) {
+                return;
+            }
+            try {
+                W worker = known == null ? join(more.get()) : known;
+                long startNanos = System.nanoTime();
+                while (step(worker)) {
+                    if (System.nanoTime() - startNanos > TURN_NANOS) {
+                        helpers.execute(() -> help(worker));
+                        return;
+                    }
+                }
+            } catch (RuntimeException | Error thrown) {
+                fail(thrown);
+            } finally {
+                leave();
+            }
+        }
+
+        private synchronized W join(W worker) {
+            workers.add(worker);
+            return worker;
+        }
+
+        private synchronized void fail(Throwable thrown) {
+            failure = failure == null ? thrown : failure;
+            next.set(units.size());
+        }
+
+        private synchronized boolean enter() {
+            boolean needed = next.get() < units.size();
+            busyHelpers += needed ? 1 : 0;
+            return needed;
+        }
+
+        private synchronized void leave() {
+            busyHelpers--;
+            notifyAll();
+        }
+
+        /** An interrupt cannot end the wait: helpers are reading a view that the caller is about to close. */
+        private synchronized void awaitHelpers() {
+            boolean interrupted = false;
+            while (busyHelpers > 0) {
+                try {
+                    wait();
+                } catch (InterruptedException e) {
+                    interrupted = true;
+                }
+            }
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

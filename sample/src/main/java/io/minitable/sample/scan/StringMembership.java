@@ -1,0 +1,82 @@
+package io.minitable.sample.scan;
+
+import io.minitable.sample.block.Bitmaps;
+import io.minitable.sample.block.BytesColumn;
+import io.minitable.sample.block.CodedColumn;
+import io.minitable.sample.block.Dictionary;
+import io.minitable.sql.tree.Scalar;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps the rows whose string is one of some constants, or else is none of them. A coded column is tested by its codes. */
+final class StringMembership extends BatchCondition {
+    private final Strings strings;
+    private final byte[][] members;
+    private final boolean inside;
+    private final Vector codes = new Vector();
+    private final Map<Dictionary, Codes> byDictionary = new HashMap<>();
+
+    /** The test for the first {@code known} codes of a dictionary. */
+    private record Codes(int known, Membership test) {}
+
+    StringMembership(Scalar operand, List<byte[]> members, boolean inside) {
+        this.strings = new Strings(operand);
+        this.members = members.stream().sorted(Arrays::compareUnsigned).toArray(byte[][]::new);
+        this.inside = inside;
+    }
+
+    @Override
+    public void keep(Selection rows) {
+        if (strings.open(rows) instanceof CodedColumn coded) {
+            Membership test = testOf(coded);
+            if (!test.keepStored(coded.codes(), rows)) {
+                test.keep(rows);
+            }
+        } else {
+            super.keep(rows);
+        }
+    }
+
+    private Membership testOf(CodedColumn coded) {
+        Dictionary dictionary = coded.dictionary();
+        Codes known = byDictionary.get(dictionary);
+        if (known == null || known.known <= coded.codes().max()) {
+            int size = dictionary.size();
+            ValueSet found = ValueSet.of(
+                    Arrays.stream(members).mapToLong(dictionary::find).filter(code -> code >= 0));
+            known = new Codes(size, new Membership(this::codesOf, false, inside ? found : found.complement()));
+            byDictionary.put(dictionary, known);
+        }
+        return known.test;
+    }
+
+    private Vector codesOf(Selection batch) {
+        return ColumnValues.read(((CodedColumn) strings.open(batch)).codes(), batch, codes);
+    }
+
+    @Override
+    void test(Selection batch, long[] mask) {
+        Vector rows = strings.evaluate(batch);
+        Arrays.fill(mask, 0);
+        for (int i = 0; i < rows.count; i++) {
+            if (!rows.isNull(i) && isMember(strings.at(rows.values[i])) == inside) {
+                Bitmaps.set(mask, i);
+            }
+        }
+    }
+
+    private boolean isMember(BytesColumn.Reader cell) {
+        for (int low = 0, high = members.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            int order = Strings.compare(cell, members[middle]);
+            if (order == 0) {
+                return true;
+            }
+            low = order > 0 ? middle + 1 : low;
+            high = order < 0 ? middle : high;
+        }
+        return false;
+    }
+}

@@ -1,0 +1,129 @@
+package io.minitable.sample.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.sample.block.CodedColumn;
+import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.block.Memory;
+import io.minitable.sql.tree.Scalar;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the strings of one key, so that equal ones have the same number whatever their block's form. The entries of the
+ * first dictionary that it meets keep their codes, which spares nearly every row a look-up. Any thread may use it.
+ */
+final class StringPool {
+    private final Map<Dictionary, int[]> translations = new HashMap<>();
+    private @Nullable Dictionary adopted;
+
+    /** The codes of {@link #adopted} below this are numbers. Those of {@link #own} come after them. */
+    private int adoptedCount;
+
+    private @Nullable Dictionary own;
+    private @Nullable Object accountant;
+
+    /** The numbers of a column's strings. */
+    Expression numbersOf(Scalar scalar) {
+        var strings = new Strings(scalar);
+        var codes = new Vector();
+        return batch -> strings.open(batch) instanceof CodedColumn coded
+                ? translate(coded.dictionary(), ColumnValues.read(coded.codes(), batch, codes))
+                : numberEach(strings, strings.evaluate(batch));
+    }
+
+    private Vector translate(Dictionary dictionary, Vector codes) {
+        int[] numbers = translation(dictionary, (int) codes.max);
+        if (numbers == null) {
+            return codes;
+        }
+        long[] values = codes.values;
+        for (int i = 0; i < codes.count; i++) {
+            int code = (int) values[i];
+            int known = numbers[code];
+            if (known == 0 && !codes.isNull(i)) {
+                known = numberOf(dictionary, code) + 1;
+                numbers[code] = known;
+            }
+            values[i] = Math.max(0, known - 1);
+        }
+        return codes.unbounded();
+    }
+
+    /** Each code's number plus one, or 0 until a thread has needed it. Null if the codes are the numbers. */
+    private synchronized int @Nullable [] translation(Dictionary dictionary, int maxCode) {
+        if (adopted == null && own == null) {
+            adopted = dictionary;
+            adoptedCount = dictionary.size();
+        }
+        if (dictionary == adopted && maxCode < adoptedCount) {
+            return null;
+        }
+        int[] numbers = translations.getOrDefault(dictionary, new int[0]);
+        if (numbers.length <= maxCode) {
+            numbers = Arrays.copyOf(numbers, Math.max(maxCode + 1, numbers.length * 2));
+            translations.put(dictionary, numbers);
+        }
+        return numbers;
+    }
+
+    private synchronized int numberOf(Dictionary dictionary, int code) {
+        return dictionary == adopted && code < adoptedCount ? code : numberOf(dictionary.get(code));
+    }
+
+    private synchronized Vector numberEach(Strings strings, Vector rows) {
+        for (int i = 0; i < rows.count; i++) {
+            rows.values[i] = rows.isNull(i) ? 0 : numberOf(Strings.copy(strings.at(rows.values[i])));
+        }
+        return rows;
+    }
+
+    synchronized int numberOf(byte[] string) {
+        int code = adopted == null ? -1 : adopted.find(string);
+        if (code >= 0 && code < adoptedCount) {
+            return code;
+        }
+        if (own == null) {
+            own = new Dictionary(Memory.COLLECTED);
+        }
+        return adoptedCount + own.add(string, 0, string.length);
+    }
+
+    synchronized byte[] string(long number) {
+        return number < adoptedCount
+                ? requireNonNull(adopted).get((int) number)
+                : requireNonNull(own).get((int) number - adoptedCount);
+    }
+
+    /** The dictionary whose codes are all the numbers so far, if there is one. */
+    synchronized @Nullable Dictionary onlyDictionary() {
+        return own == null ? adopted : adoptedCount == 0 ? own : null;
+    }
+
+    /** Lets go of every dictionary that its numbers do not depend on. */
+    synchronized void dropTranslations() {
+        translations.clear();
+        accountant = null;
+    }
+
+    /** Whether it can be used under a view that was opened before this call. */
+    synchronized boolean isReadable() {
+        return adopted == null || !adopted.isFreed();
+    }
+
+    /** Its size for the first of its users that asks, and 0 for the others, so that it is counted once. */
+    synchronized long sizeBytes(Object user) {
+        accountant = accountant == null ? user : accountant;
+        return accountant.equals(user) ? sizeBytes() : 0;
+    }
+
+    synchronized long sizeBytes() {
+        long bytes = own == null ? 0 : 48L * own.size() + own.valueBytes() * 3L / 2;
+        for (int[] numbers : translations.values()) {
+            bytes += (long) Integer.BYTES * numbers.length;
+        }
+        return bytes;
+    }
+}
