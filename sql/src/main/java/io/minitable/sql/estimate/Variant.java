@@ -10,6 +10,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One way to read a sample: all of it or half, at face value or with doubt. A rewritten query has markers wherever variants
@@ -40,6 +41,7 @@ public enum Variant {
     private static final String UNLESS_THIN = PREFIX + "unless thin";
     private static final String UNLESS_UNSEEN = PREFIX + "unless unseen";
     private static final String BOUND = PREFIX + "bound";
+    private static final String OF_SUBSET = PREFIX + "of subset";
     private static final String SUSPECT = PREFIX + "suspect";
 
     /** A bit for each part that is kept. */
@@ -66,6 +68,27 @@ public enum Variant {
     /** Whether the rows of this hash part are kept. */
     public static Scalar includes(Variable part) {
         return marker(INCLUDES, Constant.TRUE, part);
+    }
+
+    public boolean includes(long part) {
+        return (parts >> part & 1) == 1;
+    }
+
+    /** How much of the sample it keeps. */
+    public double share() {
+        return isHalf() ? 0.5 : 1;
+    }
+
+    /** The variants that keep different rows, with the whole first. */
+    public static List<Variant> subsets() {
+        return Stream.of(values())
+                .filter(variant -> variant == WHOLE || variant.isHalf())
+                .toList();
+    }
+
+    /** A value that cannot be merged from those of the parts, given its value in each of the {@link #subsets}. */
+    public static Scalar ofSubset(List<? extends Scalar> values) {
+        return marker(OF_SUBSET, values.toArray(Scalar[]::new));
     }
 
     static Scalar unlessThin(Scalar value, Scalar isThin, Scalar replacement) {
@@ -129,6 +152,7 @@ public enum Variant {
         String replaced = "CASE WHEN {1} THEN {2} ELSE {0} END";
         String template = switch (call.name()) {
             case WEIGHTED -> isHalf() ? "{0} * 2" : null;
+            case OF_SUBSET -> isHalf() ? "{" + subsets().indexOf(this) + "}" : null;
             case SHARE -> isHalf() ? "{0} / 2" : null;
             case BOUND -> isHalf() ? "({1} + ({0} - {1}) / sqrt(2))" : null;
             case INCLUDES -> isHalf() ? "((CAST(" + parts + " AS BIGINT) >> {1}) & 1) = 1" : null;

@@ -92,13 +92,18 @@ record PreparedQuery(
 
     /** The plan at this watermark. */
     Plan plan(@Nullable Long watermark) {
-        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, this::originOf);
+        return plan(watermark, true);
     }
 
-    private Origin originOf(Scan scan) {
+    /** {@code hasRoom} is false once an earlier plan's summaries have proved too large for memory. */
+    Plan plan(@Nullable Long watermark, boolean hasRoom) {
+        return Plan.of(
+                fill(digits.relation(), "minitable_watermark", watermark), variables, scan -> originOf(scan, hasRoom));
+    }
+
+    private Origin originOf(Scan scan, boolean hasRoom) {
         return origins.of(scan) instanceof Origin.Sample sample
-                        && estimates.splitScans().contains(scan)
-                ? new Origin.Sample(sample.rate(), Probe.PARTS)
+                ? new Origin.Sample(sample.rate(), estimates.splitScans().contains(scan) ? Probe.PARTS : 1, hasRoom)
                 : origins.of(scan);
     }
 

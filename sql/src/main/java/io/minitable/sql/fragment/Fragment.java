@@ -83,6 +83,10 @@ public record Fragment(
         return positions;
     }
 
+    public Fragment withFilter(List<Scalar> replacement) {
+        return new Fragment(replacement, steps, outputs, aggregated, aggregates, having, top);
+    }
+
     public Fragment withAggregates(List<PartialAggregate> replacement) {
         return new Fragment(filter, steps, outputs, aggregated, replacement, having, top);
     }

@@ -18,12 +18,14 @@ import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Prints a fragment as DuckDB SQL. */
 public final class FragmentSql {
@@ -64,7 +66,9 @@ public final class FragmentSql {
     }
 
     private static Scalar call(PartialAggregate aggregate) {
-        List<Scalar> operands = aggregate.arguments();
+        List<Scalar> operands = aggregate.arguments().stream()
+                .map(argument -> guarded(argument, aggregate.filter()))
+                .toList();
         String filter = "";
         if (aggregate.filter() != null) {
             filter = " FILTER (WHERE {" + operands.size() + "})";
@@ -78,6 +82,18 @@ public final class FragmentSql {
                 ValueCounts.sql("histogram({0})" + filter, operands.getFirst().type());
         };
         return new Scalar.Raw(template, operands, aggregate.type());
+    }
+
+    /** DuckDB computes an argument for the rows that the filter drops too, and there it may fail. */
+    private static Scalar guarded(Scalar argument, @Nullable Scalar filter) {
+        return filter == null
+                        || Scalars.isVolatile(filter)
+                        || argument.children().isEmpty()
+                        || (argument instanceof Call call
+                                && call.name().equals("case")
+                                && call.arguments().getFirst().equals(filter))
+                ? argument
+                : new Call("case", List.of(filter, argument, new Constant(null, argument.type())), argument.type());
     }
 
     private static Relation first(Top top, Relation results) {

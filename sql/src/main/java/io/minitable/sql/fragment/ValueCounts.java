@@ -2,6 +2,7 @@ package io.minitable.sql.fragment;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.Rpc;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Template;
 import io.minitable.sql.type.SqlType;
@@ -14,11 +15,8 @@ import java.util.List;
  * <p>An entry is the code and then one byte for the count, or 255 and eight more bytes. Numbers are big-endian.
  */
 public final class ValueCounts {
-    /** Says that the states of a query are too large to send or to hold. The gateway then plans it without states. */
-    public static final SqlState TOO_LARGE = new SqlState("54M01");
-
-    /** Of one state, and of all those in a row of a result, so that a page fits in a message. */
-    public static final int MAX_BYTES = 56 << 20;
+    /** So that a page fits in a message. A gateway plans a query whose states are larger again, without them. */
+    public static final int MAX_BYTES = Rpc.MAX_MESSAGE_BYTES / 8 * 7;
 
     private static final int LONG_COUNT = 0xff;
 
@@ -76,7 +74,7 @@ public final class ValueCounts {
     }
 
     public static MinitableException tooLarge() {
-        return TOO_LARGE.error("too many distinct values to merge in memory");
+        return SqlState.LIMIT_EXCEEDED.error("too many distinct values to merge in memory");
     }
 
     /** The SQL of the state, given that of a map from the values to their counts. */

@@ -42,6 +42,26 @@ public final class Percentiles {
                 : Optional.of(corrected(aggregate, fractions));
     }
 
+    /** A percentile for each fraction, if the aggregate has an array of valid constant ones; otherwise none. */
+    public static List<Aggregate> separately(Aggregate aggregate) {
+        if (!aggregate.name().startsWith("percentile_")
+                || !aggregate.arguments().getFirst().type().kind().isArray()) {
+            return List.of();
+        }
+        List<Double> fractions = constants(aggregate.arguments().getFirst()).toList();
+        return fractions.stream()
+                .filter(_ -> fractions.stream().allMatch(fraction -> fraction >= 0 && fraction <= 1))
+                .map(fraction -> new Aggregate(
+                        aggregate.name(),
+                        List.of(new Constant(fraction, SqlType.DOUBLE)),
+                        false,
+                        aggregate.filter(),
+                        aggregate.order(),
+                        aggregate.side(),
+                        aggregate.type().element()))
+                .toList();
+    }
+
     /** Asks for each fraction and for one just above it, and takes the second where DuckDB's row is one short. */
     private static Scalar corrected(Aggregate aggregate, List<Double> fractions) {
         String asked = fractions.stream()

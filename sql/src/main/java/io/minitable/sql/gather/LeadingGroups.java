@@ -132,12 +132,11 @@ final class LeadingGroups {
         this.total = fragment.results().get(wanted.column());
     }
 
-    Feed fetch(int fewRows) {
+    /** All the parts of the groups that may be used, or nothing if all the groups have to be fetched. */
+    Optional<List<@Nullable Object[]>> find(int fewRows) {
         int count = Math.max(fewRows / FEW_ROWS_TO_LEADERS, Math.max(1, wanted.count()) * LEADERS_FOR_EACH);
         var leaders = new Round(fragment.withTop(top(Math.min(count, MAX_LEADERS))), Double.NaN);
-        return completed(leaders)
-                .or(() -> aboveShare(leaders).flatMap(this::completed))
-                .orElseGet(() -> shards.apply(fragment));
+        return completed(leaders).or(() -> aboveShare(leaders).flatMap(this::completed));
     }
 
     private Top top(int count) {
@@ -161,7 +160,7 @@ final class LeadingGroups {
     }
 
     /** All the parts of the groups that may reach the bar, if the round proves that no other group matters. */
-    private Optional<Feed> completed(Round round) {
+    private Optional<List<@Nullable Object[]>> completed(Round round) {
         double bar = round.bar();
         if (!round.ceilings.isEmpty() && !(round.atMost(new Group()) < bar)) {
             return Optional.empty();
@@ -173,7 +172,7 @@ final class LeadingGroups {
         if (incomplete.size() > MAX_NAMED_GROUPS) {
             return Optional.empty();
         } else if (!incomplete.isEmpty()) {
-            var rest = new Round(fragment.withHaving(naming(incomplete.values())), Double.NaN);
+            var rest = new Round(fragment.withHaving(naming(fragment, partsOf(incomplete.values()))), Double.NaN);
             incomplete.keySet().forEach(key -> candidates.put(key, requireNonNull(rest.groups.get(key))));
         }
         // Parts may be negative, so a group can end below what was known of it.
@@ -184,24 +183,24 @@ final class LeadingGroups {
                         < wanted.count()) {
             return Optional.empty();
         }
-        return Optional.of(Feed.of(Rounds.chunk(
-                fragment.results(),
-                candidates.values().stream()
-                        .flatMap(group -> group.parts.stream())
-                        .toList())));
+        return Optional.of(partsOf(candidates.values()));
+    }
+
+    private static List<@Nullable Object[]> partsOf(Collection<Group> groups) {
+        return groups.stream().flatMap(group -> group.parts.stream()).toList();
     }
 
     private double slack() {
         return wanted.merge() == Merge.SUM ? MARGIN / 2 : 0;
     }
 
-    /** Conditions that these groups meet, and perhaps some others. */
-    private List<Scalar> naming(Collection<Group> groups) {
+    /** Conditions that the groups of these rows meet, and perhaps some others. */
+    static List<Scalar> naming(Fragment fragment, List<@Nullable Object[]> rows) {
         List<Scalar> conditions = new ArrayList<>();
         for (Variable key : fragment.results().subList(0, fragment.outputs().size())) {
             List<Scalar> values = new ArrayList<>(List.of(key));
-            groups.stream()
-                    .map(group -> group.parts.getFirst()[Columns.resultPosition(key)])
+            rows.stream()
+                    .map(row -> row[Columns.resultPosition(key)])
                     .filter(Objects::nonNull)
                     .distinct()
                     .forEach(value -> values.add(EngineValues.exactConstant(value, key.type())));

@@ -1,13 +1,18 @@
 package io.minitable.sql.gather;
 
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.engine.RowBatches;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.Gathering;
+import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
-import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +29,38 @@ public record Rounds(int fewRows, Function<Read.Partial, Feed> shards) {
     /** The rows of the read, in a sample of about so many rows. */
     public Feed fetch(Read.Partial read, long sampleRows) {
         Function<Fragment, Feed> ask = fragment -> shards.apply(read.with(fragment));
+        boolean isSmall = sampleRows < fewRows;
         return switch (read.gathering()) {
             case null -> shards.apply(read);
             case Gathering.Leaders leaders ->
-                sampleRows < fewRows
+                isSmall
                         ? shards.apply(read)
-                        : new LeadingGroups(read.fragment(), leaders, ask).fetch(fewRows);
+                        : new LeadingGroups(read.fragment(), leaders, ask)
+                                .find(fewRows)
+                                .map(rows -> Feed.of(chunk(types(read.fragment()), rows)))
+                                .orElseGet(() -> shards.apply(read));
+            case Gathering.Summarized summarized -> {
+                try (var summarizer = new Summarizer(read.fragment(), summarized, ask)) {
+                    yield summarizer.fetch(isSmall ? OptionalInt.empty() : OptionalInt.of(fewRows));
+                }
+            }
         };
     }
 
-    static Feed.Chunk chunk(List<? extends Scalar> columns, List<@Nullable Object[]> rows) {
-        return new Feed.Chunk.Encoded(RowBatches.of(
-                columns.stream().map(column -> DuckDbSql.type(column.type())).toList(), rows));
+    /** Whether a failure may be cured by planning the query again, without summaries. */
+    public static boolean lackedRoom(Plan plan, MinitableException failure) {
+        return (failure.is(SqlState.LIMIT_EXCEEDED) || failure.is(SqlState.OUT_OF_MEMORY))
+                && plan.reads().stream()
+                        .anyMatch(read -> read instanceof Read.Partial partial
+                                && partial.gathering() instanceof Gathering.Summarized);
+    }
+
+    static List<SqlType> types(Fragment fragment) {
+        return fragment.results().stream().map(Variable::type).toList();
+    }
+
+    static Feed.Chunk chunk(List<SqlType> types, List<@Nullable Object[]> rows) {
+        return new Feed.Chunk.Encoded(
+                RowBatches.of(types.stream().map(DuckDbSql::type).toList(), rows));
     }
 }

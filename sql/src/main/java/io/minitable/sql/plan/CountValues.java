@@ -1,6 +1,7 @@
 package io.minitable.sql.plan;
 
 import io.minitable.sql.estimate.SampleAggregates;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -18,12 +19,14 @@ import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * Computes distinct counts and percentiles of one expression from how often each of its values occurs. Those counts can
- * be merged and refreshed, so servers send a row for each value instead of all their rows.
+ * Computes the aggregates that depend only on how often each value of one expression occurs, for any type and on any
+ * server. Servers send a row for each value instead of all their rows.
  *
  * <pre>
  * Aggregation[k; count(DISTINCT x), sum(y)](rows)
@@ -31,60 +34,51 @@ import java.util.Optional;
  * </pre>
  */
 final class CountValues {
-    private final SplitAggregates split;
+    private static final Set<String> OF_VALUES = Set.of("bit_and", "bit_or", "bit_xor", "any_value");
 
+    private final SplitAggregates split;
     private final Binding value;
     private final Variable occurrences;
     private final Aggregates windows;
 
     private CountValues(Aggregation aggregation, Scalar counted, Variables variables) {
-
         this.split = new SplitAggregates(variables, aggregation.keys());
         this.value = variables.bind("value", counted);
-        this.occurrences = split.partials().add(Aggregates.countRows(null));
+        this.occurrences = split.partial("count", null, List.of());
         this.windows = new Aggregates(variables);
     }
 
-    /** Rewrites the operator if it can. */
-    static Relation apply(Relation operator, Variables variables) {
-        if (!(operator instanceof Aggregation aggregation)
-                || !aggregation.groupingSets().isEmpty()
-                || Pipeline.withSteps(aggregation.input()).isEmpty()) {
-            return operator;
-        }
-        List<Optional<Scalar>> counted = aggregation.aggregates().stream()
-                .map(Binding::value)
-                .filter(aggregate -> !SplitAggregates.isMergeable(aggregate))
-                .map(aggregate -> countedValue((Aggregate) aggregate))
-                .distinct()
-                .toList();
-        if (counted.size() != 1 || counted.getFirst().filter(Trees::isMovable).isEmpty()) {
-            return operator;
-        }
-        var rewrite = new CountValues(aggregation, counted.getFirst().orElseThrow(), variables);
-        return rewrite.rewrite(aggregation);
+    /** Each aggregate is plain, or has this {@link #countedValue}. */
+    static Relation apply(Aggregation aggregation, Scalar counted, Variables variables) {
+        return new CountValues(aggregation, counted, variables).rewrite(aggregation);
     }
 
     /** The expression whose counted values determine the aggregate. It is NULL for the rows that do not count. */
-    private static Optional<Scalar> countedValue(Aggregate aggregate) {
+    static Optional<Scalar> countedValue(Aggregate aggregate) {
         Scalar counted;
-        if ((aggregate.name().equals("count") && aggregate.order().isEmpty())
-                || aggregate.name().equals(SampleAggregates.VALUES_SEEN)) {
-            counted = aggregate.arguments().getFirst();
-        } else if (aggregate.name().equals(SampleAggregates.QUANTILE_BOUND)
-                || (Aggregates.quantileOf(aggregate).isPresent()
-                        && !aggregate.order().getFirst().descending()
-                        && !aggregate.type().is(PgType.INTERVAL))) {
+        if (aggregate.name().equals("mode")
+                || (Summaries.isQuantile(aggregate) && !aggregate.type().is(PgType.INTERVAL))) {
             counted = aggregate.order().getFirst().value();
+        } else if ((aggregate.distinct()
+                        || Summaries.isDistinctCount(aggregate)
+                        || OF_VALUES.contains(aggregate.name()))
+                && aggregate.arguments().stream().skip(1).allMatch(Constant.class::isInstance)
+                && aggregate.order().stream()
+                        .allMatch(
+                                key -> key.value().equals(aggregate.arguments().getFirst()))) {
+            counted = aggregate.arguments().getFirst();
         } else {
             return Optional.empty();
         }
         Scalar filter = aggregate.filter();
         return Optional.of(
-                filter == null
-                        ? counted
-                        : new Call(
-                                "case", List.of(filter, counted, new Constant(null, counted.type())), counted.type()));
+                        filter == null
+                                ? counted
+                                : new Call(
+                                        "case",
+                                        List.of(filter, counted, new Constant(null, counted.type())),
+                                        counted.type()))
+                .filter(Trees::isMovable);
     }
 
     private Relation rewrite(Aggregation aggregation) {
@@ -92,17 +86,14 @@ final class CountValues {
                 .map(binding -> new Binding(binding.variable(), result((Aggregate) binding.value())))
                 .toList();
         Relation counts = new Aggregation(
-                aggregation.input(),
-                Trees.append(split.partialKeys(), value),
-                List.of(),
-                split.partials().bindings());
+                aggregation.input(), Trees.append(split.partialKeys(), value), List.of(), split.partials());
         Relation ranked = windows.bindings().isEmpty() ? counts : new Windowing(counts, windows.bindings());
-        return split.merges().over(ranked, split.mergeKeys(), List.of(), results);
+        return split.over(ranked, List.of(), results);
     }
 
     private Scalar result(Aggregate aggregate) {
         return switch (aggregate.name()) {
-            case String _ when SplitAggregates.isMergeable(aggregate) -> split.merged(aggregate);
+            case String _ when SplitAggregates.isPlain(aggregate) -> split.merged(aggregate);
             case "count" -> split.merges().add(Aggregates.call("count", null, SqlType.BIGINT, value.variable()));
             case SampleAggregates.VALUES_SEEN ->
                 split.merges()
@@ -117,28 +108,75 @@ final class CountValues {
                                 SqlType.BIGINT,
                                 value.variable()));
             case SampleAggregates.QUANTILE_BOUND ->
-                Numbers.stored(valueAt(SampleAggregates.rankOf(aggregate, total())), aggregate.type());
+                Numbers.stored(valueAt(SampleAggregates.rankOf(aggregate, total()), false), aggregate.type());
             case "percentile_disc" ->
-                valueAt(formula("ceil({0} * {1})", aggregate.arguments().getFirst(), total()));
-            default -> interpolated(aggregate.arguments().getFirst());
+                valueAt(
+                        formula(
+                                "greatest(ceil({0} * {1}), 1)",
+                                aggregate.arguments().getFirst(), total()),
+                        isDescending(aggregate));
+            case "percentile_cont" -> interpolated(aggregate.arguments().getFirst(), isDescending(aggregate));
+            case "mode" ->
+                split.merges()
+                        .add(new Scalar.Raw(
+                                "first({0} ORDER BY {1} DESC, {0}" + (isDescending(aggregate) ? " DESC" : "")
+                                        + ") FILTER (WHERE {0} IS NOT NULL)",
+                                List.of(value.variable(), occurrences),
+                                aggregate.type()));
+            case String name
+            when name.equals("bit_xor") && !aggregate.distinct() ->
+                Numbers.stored(
+                        split.merges()
+                                .add(new Scalar.Raw(
+                                        "bit_xor({0} * CAST({1} % 2 AS SMALLINT))",
+                                        List.of(value.variable(), occurrences), aggregate.type())),
+                        aggregate.type());
+            default -> overValues(aggregate);
         };
     }
 
-    private Scalar interpolated(Scalar fraction) {
+    private static boolean isDescending(Aggregate aggregate) {
+        return aggregate.order().getFirst().descending();
+    }
+
+    /** The same aggregate of each value once. A NULL counts only if a row that passes the filter has it. */
+    private Scalar overValues(Aggregate aggregate) {
+        List<Scalar> arguments = new ArrayList<>(aggregate.arguments());
+        arguments.set(0, value.variable());
+        Scalar occurs = aggregate.filter() == null
+                ? null
+                : Scalars.call(">", split.partial("count", aggregate.filter(), List.of()), Scalars.integer(0));
+        return split.merges()
+                .add(new Aggregate(
+                        aggregate.name(),
+                        arguments,
+                        aggregate.distinct(),
+                        occurs,
+                        SortKey.mapAll(aggregate.order(), _ -> value.variable()),
+                        aggregate.side(),
+                        aggregate.type()));
+    }
+
+    private Scalar interpolated(Scalar fraction, boolean descending) {
         Scalar position = formula("({0} * ({1} - 1))", fraction, total());
         Scalar share = split.merges().add(formula("min({0} - floor({0}))", position));
         return formula(
                 "CASE WHEN {0} = {1} THEN {0} ELSE {0} + {2} * ({1} - {0}) END",
-                valueAt(formula("(floor({0}) + 1)", position)), valueAt(formula("(ceil({0}) + 1)", position)), share);
+                valueAt(formula("(floor({0}) + 1)", position), descending),
+                valueAt(formula("(ceil({0}) + 1)", position), descending),
+                share);
     }
 
-    /** The value with this rank in its group, from 1 for the smallest. */
-    private Scalar valueAt(Scalar rank) {
+    /** The value with this rank in its group, from 1 for the first. */
+    private Scalar valueAt(Scalar rank, boolean descending) {
         Scalar upToHere = occurrencesOver(List.of(new SortKey(value.variable(), false, false)));
         return split.merges()
                 .add(new Scalar.Raw(
                         "min({0}) FILTER (WHERE {1} >= {2})",
-                        List.of(value.variable(), upToHere, rank),
+                        List.of(
+                                value.variable(),
+                                upToHere,
+                                descending ? formula("{1} + 1 - {0}", rank, total()) : rank),
                         value.variable().type()));
     }
 

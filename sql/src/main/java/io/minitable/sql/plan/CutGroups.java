@@ -67,7 +67,6 @@ record CutGroups(Reads reads) {
         List<Scalar> keys = groups.keys().stream().map(Binding::value).toList();
         return reads.partialOf(groups.input())
                 .filter(read -> read.fragment().aggregated()
-                        && read.gathering() == null
                         && keys.equals(groups.input()
                                 .columns()
                                 .subList(0, read.fragment().outputs().size())))
@@ -135,10 +134,18 @@ record CutGroups(Reads reads) {
 
     /** The source cannot be read twice at one time. */
     private void gather(Merged merged, Gathering.Leaders leaders) {
-        SqlType rank = merged.read.fragment().results().get(leaders.column()).type();
-        if (merged.read.rate() != null && canRank(rank) && GroupKeys.canIdentify(merged.read.fragment())) {
-            reads.replace(merged.read.with(leaders));
+        Read.Partial read = merged.read;
+        List<Variable> results = read.fragment().results();
+        if (read.rate() == null
+                || leaders.column() >= results.size()
+                || !canRank(results.get(leaders.column()).type())
+                || !GroupKeys.canIdentify(read.fragment())) {
+            return;
         }
+        reads.replace(read.with(
+                read.gathering() instanceof Gathering.Summarized states
+                        ? new Gathering.Summarized(states.stateCount(), states.summaries(), states.subsets(), leaders)
+                        : leaders));
     }
 
     private static boolean canRank(SqlType type) {

@@ -14,10 +14,11 @@ public sealed interface Origin {
      * The shards of a sample.
      *
      * @param parts into how many hash parts each read is split, so that the gateway can leave some out; a power of two
+     * @param hasRoom false once the query's {@linkplain Summary summaries} have proved too large for memory
      */
-    record Sample(Rate rate, int parts) implements Origin {
+    record Sample(Rate rate, int parts, boolean hasRoom) implements Origin {
         public Sample(Rate rate) {
-            this(rate, 1);
+            this(rate, 1, true);
         }
     }
 }

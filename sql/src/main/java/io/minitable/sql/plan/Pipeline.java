@@ -124,6 +124,21 @@ record Pipeline(
         return new Pipeline(scan, table, conditions, Trees.append(steps, step.map(this::inline)), widened);
     }
 
+    /** Whether two reads give the same groups. */
+    boolean isRepeatable(List<Binding> keys) {
+        List<Scalar> values = keys.stream().map(Binding::value).toList();
+        return canInline(values)
+                && fragment(values, true, List.of()).scalars().stream().allMatch(Trees::isMovable);
+    }
+
+    /** Whether every row has a value of its own. */
+    boolean isUnique(Scalar value) {
+        List<Integer> key = table.schema().keyColumns();
+        return steps.isEmpty()
+                && key.size() == 1
+                && inline(value).equals(scan.columns().get(key.getFirst()));
+    }
+
     KeySelection keys() {
         return KeySelection.of(table.schema(), scan.columns(), conditions);
     }

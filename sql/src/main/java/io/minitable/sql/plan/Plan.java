@@ -15,11 +15,10 @@ public record Plan(List<Read> reads, Relation finalQuery) {
     /** Plans a query whose filters were pushed down and whose estimates were rewritten. */
     public static Plan of(Relation query, Variables variables, Function<Scan, Origin> origins) {
         var reads = new Reads(variables, origins);
-        Relation counted = Trees.rewrite(query, operator -> CountValues.apply(operator, variables));
-        Relation lowered = Trees.replaceAll(
-                counted,
-                scalar -> scalar instanceof Aggregate aggregate ? SampleAggregates.overRows(aggregate) : scalar);
-        Relation finalQuery = MergeProjections.apply(new SplitAtTables(reads).apply(lowered));
+        Relation split = new SplitAtTables(reads).apply(Trees.rewrite(query, new SeparateAggregates(reads)::apply));
+        Relation finalQuery = MergeProjections.apply(Trees.replaceAll(
+                split,
+                scalar -> scalar instanceof Aggregate aggregate ? SampleAggregates.overRows(aggregate) : scalar));
         return new Plan(reads.all(), finalQuery);
     }
 }

@@ -1,5 +1,7 @@
 package io.minitable.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.sql.estimate.Variant;
@@ -28,7 +30,6 @@ import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -134,30 +135,41 @@ final class Reads {
                 : new Project(rows, Binding.passThrough(outputs));
     }
 
+    /** Whether the aggregates of these groups can be {@link Summaries}, which may take several rounds. */
+    boolean canSummarize(Pipeline pipeline, List<Binding> keys) {
+        return origins.apply(pipeline.scan()) instanceof Origin.Sample sample
+                && sample.hasRoom()
+                && pipeline.isRepeatable(keys)
+                && keys.stream()
+                        .allMatch(key -> GroupKeys.canIdentify(key.value().type()));
+    }
+
+    Summaries summaries(Pipeline pipeline) {
+        return new Summaries(variables, partsOf(pipeline) > 1);
+    }
+
     /** Runs the pipeline and a partial aggregation beside the rows. The result has the keys, then the aggregates. */
     Relation aggregation(Pipeline pipeline, List<Binding> keys, List<Binding> aggregates) {
+        return aggregation(pipeline, keys, aggregates, summaries(pipeline));
+    }
+
+    /** Likewise, and last come the summaries. */
+    Relation aggregation(Pipeline pipeline, List<Binding> keys, List<Binding> aggregates, Summaries summaries) {
         List<Binding> partials = keys.isEmpty() && aggregates.isEmpty()
                 ? List.of(variables.bind("rows", Aggregates.countRows(null)))
                 : aggregates;
-        return partial(
-                pipeline,
-                keys.stream().map(Binding::value).toList(),
-                true,
-                partials.stream()
-                        .map(binding -> partialAggregate((Aggregate) binding.value()))
-                        .toList(),
-                Stream.concat(keys.stream(), partials.stream())
-                        .map(Binding::variable)
-                        .toList(),
-                null,
-                Read.Enough.ALL);
-    }
-
-    private static PartialAggregate partialAggregate(Aggregate aggregate) {
-        return new PartialAggregate(
-                PartialAggregate.Function.valueOf(aggregate.name().toUpperCase(Locale.ROOT)),
-                aggregate.arguments(),
-                aggregate.filter());
+        List<PartialAggregate> functions = new ArrayList<>();
+        partials.forEach(binding -> functions.add(SplitAggregates.partialAggregate((Aggregate) binding.value())));
+        functions.addAll(summaries.states());
+        List<Variable> columns = new ArrayList<>(Binding.variables(keys));
+        columns.addAll(Binding.variables(partials));
+        columns.addAll(summaries.columns());
+        String name = nextName();
+        Relation parts = partial(
+                pipeline, keys.stream().map(Binding::value).toList(), true, functions, columns, null, Read.Enough.ALL);
+        Optional.ofNullable(summaries.gathering())
+                .ifPresent(gathering -> replace(((Read.Partial) requireNonNull(reads.get(name))).with(gathering)));
+        return parts;
     }
 
     private int partsOf(Pipeline pipeline) {

@@ -16,6 +16,7 @@ import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
@@ -198,18 +199,25 @@ record SplitAtTables(Reads reads) {
                 .map(Binding::value)
                 .filter(value -> !SplitAggregates.isGrouping(value))
                 .forEach(operands::add);
-        if (reads.hasFewRows(input)
-                || !input.canInline(operands)
-                || !aggregates.stream().allMatch(binding -> SplitAggregates.isMergeable(binding.value()))) {
+        if (reads.hasFewRows(input) || !input.canInline(operands)) {
             return Optional.empty();
         }
         var split = new SplitAggregates(reads.variables(), aggregation.keys());
-        List<Binding> results = aggregates.stream()
-                .map(binding -> new Binding(binding.variable(), split.merged(binding.value())))
-                .toList();
-        Relation partial =
-                reads.aggregation(input, split.partialKeys(), split.partials().bindings());
-        return Optional.of(split.merges().over(partial, split.mergeKeys(), aggregation.groupingSets(), results));
+        Summaries summaries = reads.summaries(input);
+        boolean isOneSet = aggregation.groupingSets().isEmpty();
+        List<Binding> results = new ArrayList<>();
+        for (Binding binding : aggregates) {
+            var aggregate = (Aggregate) binding.value();
+            if (SplitAggregates.isPlain(aggregate) || (isOneSet && CoMoments.covers(aggregate))) {
+                results.add(new Binding(binding.variable(), split.merged(aggregate)));
+            } else if (isOneSet && Summaries.covers(aggregate) && reads.canSummarize(input, aggregation.keys())) {
+                results.add(new Binding(binding.variable(), summaries.merged(aggregate, split.merges())));
+            } else {
+                return Optional.empty();
+            }
+        }
+        Relation parts = reads.aggregation(input, split.partialKeys(), split.partials(), summaries);
+        return Optional.of(split.over(parts, aggregation.groupingSets(), results));
     }
 
     private static List<Variable> used(Relation relation, Set<Variable> needed) {

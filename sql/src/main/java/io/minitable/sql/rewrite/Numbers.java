@@ -104,7 +104,8 @@ public final class Numbers {
         return new Scalar.Raw(FINITE, List.of(total), total.type());
     }
 
-    static Scalar finiteUnless(Scalar total, Scalar infinities) {
+    /** Likewise, unless there are infinities among the values. */
+    public static Scalar finiteUnless(Scalar total, Scalar infinities) {
         return new Scalar.Raw(
                 "CASE WHEN {1} > 0 THEN {0} ELSE " + FINITE + " END", List.of(total, infinities), total.type());
     }

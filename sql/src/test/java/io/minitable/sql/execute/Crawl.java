@@ -95,7 +95,10 @@ final class Crawl {
     }
 
     private static String text(@Nullable Object value) {
-        return value instanceof Double || value instanceof BigDecimal
+        if (value instanceof List<?> elements) {
+            return elements.stream().map(Crawl::text).toList().toString();
+        }
+        return (value instanceof Double real && Double.isFinite(real)) || value instanceof BigDecimal
                 ? value.getClass().getSimpleName()
                         + new BigDecimal(value.toString())
                                 .round(new MathContext(11))

@@ -161,7 +161,16 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<List<@Nullable Object>> run(PreparedQuery query, int parts) {
-        Plan plan = query.plan(1L);
+        return run(query, query.plan(1L), parts);
+    }
+
+    /** As a gateway answers once the states of counted values have proved too large. */
+    List<List<@Nullable Object>> runWithoutRoom(String sql) {
+        PreparedQuery query = prepare(sql, null);
+        return run(query, query.plan(1L, false), 2);
+    }
+
+    List<List<@Nullable Object>> run(PreparedQuery query, Plan plan, int parts) {
         PlanChecker.check(plan);
         rowsShipped = 0;
         return execute(

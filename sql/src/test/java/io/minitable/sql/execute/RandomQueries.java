@@ -91,13 +91,14 @@ record RandomQueries(RandomGenerator random) {
 
     private String aggregate() {
         String number = pick("bytes", "score", "cost");
-        String call = switch (random.nextInt(5)) {
+        String call = switch (random.nextInt(6)) {
             case 0 -> pick("count(*)", "count(lang)", "count(DISTINCT host)", "count(DISTINCT bytes)");
             case 1 -> pick("sum(", "avg(") + number + ")";
             case 2 -> pick("min(", "max(") + pick(number, "url", "fetched") + ")";
             case 3 ->
                 "percentile_" + pick("cont(", "disc(") + pick("0", "0.25", "0.5", "0.875", "1")
                         + ") WITHIN GROUP (ORDER BY " + number + ")";
+            case 4 -> pick("stddev(", "var_pop(", "covar_pop(bytes, ", "sum(DISTINCT ") + number + ")";
             default -> pick("count(*)", "bool_or(ok)");
         };
         return random.nextInt(4) == 0 ? call + " FILTER (WHERE " + condition() + ")" : call;

@@ -95,6 +95,34 @@ class SplitQueriesTest extends OnCrawlTables {
                 SELECT count(*) FROM (SELECT *, row_number() OVER (PARTITION BY host ORDER BY url) n FROM docs #) t WHERE n = 1 AND ok
                 SELECT part, count(*) FROM docs #, unnest(string_to_array(url, '/')) part WHERE part LIKE 'h1%' GROUP BY part
                 SELECT count(*) FROM docs # WHERE random() < 2
+                SELECT lang, count(DISTINCT host), count(DISTINCT bytes) FILTER (WHERE ok), count(DISTINCT cost), count(DISTINCT score), count(DISTINCT fetched), count(DISTINCT url), count(DISTINCT (ok, host)) FROM docs # GROUP BY lang
+                SELECT count(DISTINCT 1000 / bytes) FILTER (WHERE bytes <> 0), count(DISTINCT ARRAY[lang]), count(DISTINCT fetched - '2026-01-01') FROM docs #
+                SELECT host, sum(bytes), count(DISTINCT lang), percentile_cont(0.5) WITHIN GROUP (ORDER BY score) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+                SELECT host, count(DISTINCT bytes) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+                SELECT host, count(DISTINCT bytes), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FROM docs # GROUP BY 1 ORDER BY 1 DESC LIMIT 4
+                SELECT score * 0, count(DISTINCT -score * 0), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FROM docs # WHERE score > 0 GROUP BY 1
+                SELECT lang, ok, grouping(ok, lang), count(DISTINCT host), corr(score, bytes), mode() WITHIN GROUP (ORDER BY host) FROM docs # GROUP BY CUBE (lang, ok)
+                SELECT lang, stddev(score), var_pop(score + 1e6), variance(cost), stddev_pop(bytes::bigint), var_samp(score::real) FILTER (WHERE ok) FROM docs # GROUP BY lang
+                SELECT ok, corr(score, bytes), covar_pop(score, bytes), covar_samp(bytes, cost), regr_count(score, bytes), regr_avgx(score, bytes), regr_avgy(score, bytes) FROM docs # GROUP BY ok
+                SELECT regr_sxx(score, bytes), regr_syy(score, bytes), regr_sxy(score, bytes), regr_slope(score, bytes), regr_intercept(score, bytes), regr_r2(score, bytes) FROM docs #
+                SELECT stddev(score * 0 + 0.1), corr(score, 0.1), regr_slope(0.1, score), regr_slope(score, 0.1), regr_r2(0.1, score), regr_r2(score, 0.1) FROM docs #
+                SELECT url, stddev(score), var_pop(score), corr(score, bytes), regr_count(score, bytes), regr_sxx(score, bytes) FROM docs # WHERE url LIKE 'h1/%' GROUP BY url
+                SELECT stddev(score), corr(score, bytes), regr_count(score, bytes) FROM docs # WHERE lang = 'none'
+                SELECT lang, percentile_cont(ARRAY[0.1, 0.5, 0.99]) WITHIN GROUP (ORDER BY score), percentile_disc(ARRAY[0, 1]) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE lang = 'en') FROM docs # GROUP BY 1
+                SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY score DESC), percentile_disc(0.3) WITHIN GROUP (ORDER BY bytes DESC), percentile_disc(0.7) WITHIN GROUP (ORDER BY fetched DESC), percentile_disc(0) WITHIN GROUP (ORDER BY cost DESC) FROM docs #
+                SELECT ok, percentile_disc(0.5) WITHIN GROUP (ORDER BY 9223372036854775807 - bytes), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes - 9223372036854775807), percentile_cont(0.4) WITHIN GROUP (ORDER BY 1.7e9 + score), percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes % 7 - 3) FROM docs # GROUP BY 1
+                SELECT percentile_disc(ARRAY[0, 0.01, 0.5, 0.9, 1]) WITHIN GROUP (ORDER BY CASE lang WHEN 'en' THEN 'NaN' WHEN 'de' THEN 'Infinity' WHEN 'fr' THEN '-Infinity' ELSE score END) FROM docs #
+                SELECT lang, mode() WITHIN GROUP (ORDER BY bytes), bit_and(bytes | 9), bit_or(bytes), bit_xor(bytes), sum(DISTINCT bytes), avg(DISTINCT cost), count(*) FROM docs # GROUP BY lang
+                SELECT ok, string_agg(DISTINCT lang, ',' ORDER BY lang DESC), array_agg(DISTINCT lang), array_agg(DISTINCT lang) FILTER (WHERE lang > 'e'), count(DISTINCT host) FROM docs # GROUP BY ok
+                SELECT count(DISTINCT host) > 0, count(DISTINCT lang) > 0 FROM docs # WHERE random() < 2
+                SELECT lang, url FROM (SELECT *, row_number() OVER (PARTITION BY lang, bytes % 2 ORDER BY score DESC, url) n FROM docs #) t WHERE n <= 3
+                SELECT part, place, count(*), count(DISTINCT lang) FROM docs #, unnest(string_to_array(host, '1')) WITH ORDINALITY t(part, place) WHERE ok AND place < 3 GROUP BY 1, 2
+                SELECT part, sum(bytes) FROM (SELECT unnest(string_to_array(url, '/')) part, bytes FROM docs #) t WHERE bytes > 0 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
+                SELECT bytes % 700, max(fetched) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
+                SELECT bytes % 700, min(score), count(*) FROM docs # GROUP BY 1 ORDER BY 2, 1 LIMIT 3
+                SELECT host, count(*), max(url) FROM docs # GROUP BY 1 HAVING count(*) >= 40
+                SELECT bytes % 90, ok, sum(score - 20) FROM docs # GROUP BY 1, 2 HAVING sum(score - 20) > 400
+                SELECT count(*) FROM (SELECT DISTINCT host FROM docs # LIMIT 7) t
                 """.lines();
     }
 
@@ -113,6 +141,9 @@ class SplitQueriesTest extends OnCrawlTables {
                 .isEqualTo(Crawl.comparable(onSource, tables.unsplit(onSource)));
         String sampled = template.replace("#", "TABLESAMPLE BERNOULLI (50)");
         List<String> expected = Crawl.comparable(onSource, tables.unsplit(sampled));
+        assertThat(Crawl.comparable(onSource, tables.runWithoutRoom(sampled)))
+                .as("%s without summaries", sampled)
+                .isEqualTo(expected);
         for (int shards : List.of(1, 3)) {
             assertThat(Crawl.comparable(onSource, tables.run(sampled, null, shards)))
                     .as("%s on %d shards", sampled, shards)
@@ -127,6 +158,10 @@ class SplitQueriesTest extends OnCrawlTables {
             SELECT count(DISTINCT lang) FROM docs                              | 3 | 18
             SELECT host, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 1 | 1 | 10
             SELECT stddev(bytes) FROM docs                                     | 3 | 3
+            SELECT stddev(score), corr(score, bytes) FROM docs                 | 3 | 3
+            SELECT count(DISTINCT host), count(DISTINCT bytes) FROM docs       | 3 | 3
+            SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY bytes) FROM docs | 3 | 12
+            SELECT mode() WITHIN GROUP (ORDER BY lang), bit_or(bytes % 2) FROM docs | 3 | 27
             SELECT DISTINCT ON (lang) lang, url FROM docs ORDER BY 1, bytes    | 3 | 18
             SELECT url, count(*) FROM docs GROUP BY 1 ORDER BY 1 LIMIT 4       | 3 | 12
             SELECT count(part) FROM docs, unnest(string_to_array(url, '/')) part | 3 | 3

@@ -1,0 +1,76 @@
+package io.minitable.sql.gather;
+
+import io.minitable.sql.fragment.ValueCounts;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Counts the distinct values of some states. A table of a million codes misses the processor's caches at every step, so
+ * large states are first cut by hash into slices, and each slice is merged in a small table.
+ */
+final class DistinctValues {
+    private static final int SLICES = 256;
+    private static final int MOST_UNSLICED_ENTRIES = 50_000;
+
+    private DistinctValues() {}
+
+    /** A state's entries in the order of their slices. Large counts are cut short, since only small ones are asked for. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Sliced(int[] starts, long[] codes, byte[] counts) {
+        static Sliced of(byte[] state) {
+            int[] starts = new int[SLICES + 1];
+            ValueCounts.decode(state, (code, _) -> starts[sliceOf(code) + 1]++);
+            Arrays.parallelPrefix(starts, Integer::sum);
+            int[] next = starts.clone();
+            var sliced = new Sliced(starts, new long[starts[SLICES]], new byte[starts[SLICES]]);
+            ValueCounts.decode(state, (code, count) -> {
+                int place = next[sliceOf(code)]++;
+                sliced.codes[place] = code;
+                sliced.counts[place] = (byte) Math.min(count, Byte.MAX_VALUE);
+            });
+            return sliced;
+        }
+
+        private static int sliceOf(long code) {
+            return (int) CodeCounts.hash(code) & (SLICES - 1);
+        }
+
+        int size(int slice) {
+            return starts[slice + 1] - starts[slice];
+        }
+    }
+
+    /** As {@link CodeCounts#frequencies}. The table is for small states. */
+    static long[] frequencies(List<byte[]> states, int most, CodeCounts table) {
+        int entries = states.stream().mapToInt(ValueCounts::mostEntries).sum();
+        if (entries <= MOST_UNSLICED_ENTRIES) {
+            table.reset(entries);
+            states.forEach(state -> ValueCounts.decode(state, table));
+            return table.frequencies(most);
+        }
+        List<Sliced> sliced = states.parallelStream().map(Sliced::of).toList();
+        List<long[]> ofSlices = IntStream.range(0, SLICES)
+                .parallel()
+                .mapToObj(slice -> merged(sliced, slice).frequencies(most))
+                .toList();
+        return IntStream.rangeClosed(0, most)
+                .mapToLong(times ->
+                        ofSlices.stream().mapToLong(each -> each[times]).sum())
+                .toArray();
+    }
+
+    private static CodeCounts merged(List<Sliced> states, int slice) {
+        var table = new CodeCounts();
+        IntSummaryStatistics sizes =
+                states.stream().mapToInt(state -> state.size(slice)).summaryStatistics();
+        table.reset((int) Math.min(sizes.getSum(), 4L * sizes.getMax()));
+        for (Sliced state : states) {
+            for (int i = state.starts[slice]; i < state.starts[slice + 1]; i++) {
+                table.add(state.codes[i], state.counts[i]);
+            }
+        }
+        return table;
+    }
+}

@@ -1,0 +1,161 @@
+package io.minitable.sql.plan;
+
+import io.minitable.sql.estimate.SampleAggregates;
+import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Merge;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expresses the distinct counts and percentiles of one aggregation on a sample as {@linkplain Summary summaries}. Any
+ * number of them share one scan, and shards send nine bytes for a value instead of a row.
+ */
+final class Summaries {
+    /** Values of these types are equal exactly when their texts are. */
+    private static final Set<PgType> FINGERPRINTED = Set.of(
+            PgType.TEXT,
+            PgType.VARCHAR,
+            PgType.BOOL,
+            PgType.DATE,
+            PgType.TIME,
+            PgType.TIMESTAMP,
+            PgType.TIMESTAMPTZ,
+            PgType.UUID,
+            PgType.BYTEA);
+
+    private final Variables variables;
+    private final List<Variant> subsets;
+    private final Map<State, Integer> states = new LinkedHashMap<>();
+    private final Map<Summary, List<Variable>> columns = new LinkedHashMap<>();
+
+    /** Quantiles are sent only some of the values, so they share no state with a distinct count. */
+    private record State(PartialAggregate counts, boolean isRanked) {}
+
+    Summaries(Variables variables, boolean isInParts) {
+        this.variables = variables;
+        this.subsets = isInParts ? Variant.subsets() : List.of(Variant.WHOLE);
+    }
+
+    static boolean covers(Aggregate aggregate) {
+        if (isDistinctCount(aggregate)) {
+            SqlType type = aggregate.arguments().getFirst().type();
+            return Numbers.isNumber(type) || FINGERPRINTED.contains(type.kind());
+        }
+        if (!isQuantile(aggregate)) {
+            return false;
+        }
+        SqlType type = aggregate.order().getFirst().value().type();
+        return Numbers.isNumber(type) && !type.isFixedNumeric();
+    }
+
+    static boolean isDistinctCount(Aggregate aggregate) {
+        return (aggregate.name().equals("count") && aggregate.distinct())
+                || aggregate.name().equals(SampleAggregates.VALUES_SEEN);
+    }
+
+    static boolean isQuantile(Aggregate aggregate) {
+        return aggregate.name().equals(SampleAggregates.QUANTILE_BOUND)
+                || Aggregates.quantileOf(aggregate).isPresent();
+    }
+
+    /** The value of an aggregate that it {@link #covers}, in terms of merges. */
+    Scalar merged(Aggregate aggregate, Aggregates merges) {
+        boolean isCount = isDistinctCount(aggregate);
+        Summary summary = isCount ? distinct(aggregate) : quantile(aggregate);
+        List<Variable> merged = columns
+                .computeIfAbsent(
+                        summary,
+                        _ -> Stream.generate(() -> variables.create("summary", summary.type()))
+                                .limit(subsets.size())
+                                .toList())
+                .stream()
+                .map(column -> merges.add(Merge.MAX.of(column)))
+                .toList();
+        Scalar value = merged.size() > 1 ? Variant.ofSubset(merged) : merged.getFirst();
+        return Numbers.stored(isCount ? Numbers.orZero(value) : value, aggregate.type());
+    }
+
+    private Summary distinct(Aggregate count) {
+        Scalar value = count.arguments().getFirst();
+        SqlType type = value.type();
+        Scalar code = type.isInteger()
+                ? value
+                : Numbers.isNumber(type) && !type.isFixedNumeric()
+                        ? Numbers.asDouble(value)
+                        : PlanFunction.FINGERPRINT.call(SqlType.BIGINT, value);
+        return new Summary.Distinct(
+                state(code, count, false),
+                count.distinct() ? 0 : (int) number(count.arguments().getLast()));
+    }
+
+    private Summary quantile(Aggregate percentile) {
+        SortKey order = percentile.order().getFirst();
+        Scalar value = order.value();
+        SqlType type = value.type().isInteger() ? SqlType.BIGINT : SqlType.DOUBLE;
+        if (value instanceof Cast cast
+                && cast.type().is(PgType.FLOAT8)
+                && cast.value().type().isInteger()) {
+            value = cast.value();
+        }
+        Summary.Quantile.Kind kind = switch (percentile.name()) {
+            case "percentile_disc" -> Summary.Quantile.Kind.DISCRETE;
+            case "percentile_cont" -> Summary.Quantile.Kind.CONTINUOUS;
+            default ->
+                percentile.side() == Side.LOW ? Summary.Quantile.Kind.LOW_BOUND : Summary.Quantile.Kind.HIGH_BOUND;
+        };
+        List<Scalar> arguments = percentile.arguments();
+        return new Summary.Quantile(
+                state(value.type().isInteger() ? value : Numbers.asDouble(value), percentile, true),
+                kind,
+                number(arguments.getFirst()),
+                order.descending(),
+                arguments.size() == 1 ? 1 : number(arguments.getLast()),
+                type);
+    }
+
+    /** A constant, perhaps inside a marker. */
+    private static double number(Scalar scalar) {
+        return scalar instanceof Constant(Number value, var _)
+                ? value.doubleValue()
+                : number(scalar.children().getFirst());
+    }
+
+    private int state(Scalar value, Aggregate aggregate, boolean isRanked) {
+        var counts = new PartialAggregate(PartialAggregate.Function.VALUE_COUNTS, List.of(value), aggregate.filter());
+        return states.computeIfAbsent(new State(counts, isRanked), _ -> states.size());
+    }
+
+    List<PartialAggregate> states() {
+        return states.keySet().stream().map(State::counts).toList();
+    }
+
+    /** The columns that take the place of the states. */
+    List<Variable> columns() {
+        return columns.values().stream().flatMap(List::stream).toList();
+    }
+
+    @Nullable
+    Gathering gathering() {
+        return states.isEmpty()
+                ? null
+                : new Gathering.Summarized(states.size(), List.copyOf(columns.keySet()), subsets, null);
+    }
+}
