@@ -1,36 +1,56 @@
 package io.minitable.sample.query;
 
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.engine.query.PageSource;
-import io.minitable.engine.worker.WorkerSession;
-import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.RowBatch;
+import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.WorkerPage;
 import io.minitable.rpc.Messages;
 import io.minitable.sample.block.ShardView;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ReadGate;
+import io.minitable.sample.scan.Results;
+import io.minitable.sample.scan.ScanExecutor;
+import io.minitable.sample.scan.Unsupported;
 import io.minitable.sample.store.ColumnShard;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragments;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One partial query on one shard. The pin is released as soon as the view is open, so no query holds a fold back. */
-final class ShardQuery implements PageSource<WorkerSession> {
+final class ShardQuery implements PageSource<ShardSession> {
     /** A scan of more rows than this takes long. */
     static final long HEAVY_ROWS = 500_000;
 
-    private final PartialQuery query;
+    /** About how much larger a fragment is as objects than as a message. */
+    private static final long HEAP_BYTES_PER_QUERY_BYTE = 8;
+
+    private final QueryEngines engines;
+    private final SampleQueryRequest request;
     private final ReadGate.Read read;
     private final PinnedRead pin;
     private final ColumnShard shard;
     private final Consumer<MinitableException> stopper;
     private @Nullable ShardView view;
+    private ScanExecutor.@Nullable Query execution;
+
+    /** Null if DuckDB has the query. */
+    private @Nullable Results results;
+
     private boolean pinned = true;
 
     /** Prepares a query that its pin has admitted. */
-    ShardQuery(PartialQuery query, ReadGate.Read read, PinnedRead pin, Consumer<MinitableException> stopper) {
-        this.query = query;
+    ShardQuery(
+            QueryEngines engines,
+            SampleQueryRequest request,
+            ReadGate.Read read,
+            PinnedRead pin,
+            Consumer<MinitableException> stopper) {
+        this.engines = engines;
+        this.request = request;
         this.read = read;
         this.pin = pin;
         this.shard = (ColumnShard) pin.store();
@@ -43,16 +63,52 @@ final class ShardQuery implements PageSource<WorkerSession> {
     }
 
     @Override
-    public QueryPage next(WorkerSession session) {
-        WorkerPage page = view == null
-                ? FallbackQuery.firstPage(session, Fragments.decode(query), openView())
-                : session.nextPage(PAGE_BYTES);
+    public QueryPage next(ShardSession session) {
+        if (view == null) {
+            return firstPage(session, Fragments.decode(request.getQuery()), openView());
+        }
+        try {
+            return results == null ? page(session.worker().nextPage(PAGE_BYTES)) : page(results);
+        } catch (Unsupported tooLate) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "a long listing of a sample met what it cannot compute: " + tooLate.reason(),
+                    "Add a LIMIT, or simplify its expressions.");
+        }
+    }
+
+    private QueryPage firstPage(ShardSession session, Fragment fragment, ShardView rows) {
+        execution = engines.executor().open(rows, session.deriver(), session::throwIfCancelled);
+        try {
+            results = engines.reuses() && !request.getNoReuse()
+                    ? execution.runWithReuse(
+                            fragment,
+                            HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize())
+                    : execution.run(fragment);
+            return page(results);
+        } catch (Unsupported cause) {
+            results = null;
+            execution.close();
+            engines.countFallback(cause);
+            return page(FallbackQuery.firstPage(session.worker(), fragment, rows));
+        }
+    }
+
+    private QueryPage page(Results rows) {
+        return page(rows.next(PAGE_BYTES), rows.hasMore())
+                .setRefreshed(rows.reused())
+                .build();
+    }
+
+    private QueryPage page(WorkerPage page) {
+        return page(page.getRows(), page.getMore()).build();
+    }
+
+    private QueryPage.Builder page(RowBatch rows, boolean more) {
         return QueryPage.newBuilder()
                 .setKeys(Messages.of(read.keys()))
                 .setReadAt(read.watermark())
-                .setRows(page.getRows())
-                .setMore(page.getMore())
-                .build();
+                .setRows(rows)
+                .setMore(more);
     }
 
     private ShardView openView() {
@@ -74,6 +130,9 @@ final class ShardQuery implements PageSource<WorkerSession> {
     @Override
     public void close() {
         unpin();
+        if (execution != null) {
+            execution.close();
+        }
         if (view != null) {
             view.close();
         }

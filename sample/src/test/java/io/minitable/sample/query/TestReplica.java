@@ -14,11 +14,9 @@ import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowLayout;
-import io.minitable.engine.worker.EngineWorkers;
-import io.minitable.engine.worker.WorkerOptions;
-import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ReadGate;
@@ -54,7 +52,7 @@ final class TestReplica implements AutoCloseable {
     final ColumnStorage storage;
     ColumnShard shard;
 
-    private final EngineWorkers workers;
+    private final QueryEngines engines;
     private final Engine modelEngine;
 
     record Pin(ShardStore store, List<Long> bandIds) implements PinnedRead {
@@ -69,9 +67,7 @@ final class TestReplica implements AutoCloseable {
         this.source = source;
         process = world.start("sample", Settings.defaults());
         storage = new ColumnStorage(process, folder);
-        var options = new WorkerOptions(256 << 20, 2, Duration.ofMinutes(1), false, List.of());
-        workers = new EngineWorkers(
-                folder.resolve("workers"), options, Thread::startVirtualThread, process.meters(), "sample");
+        engines = new QueryEngines(process.settings(), process.meters(), folder.resolve("workers"));
         modelEngine = Engine.open(folder.resolve("model"), 256 << 20, 1);
         shard = storage.open(SHARD_ID, source.schema());
         IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));
@@ -134,8 +130,9 @@ final class TestReplica implements AutoCloseable {
         var read =
                 new ReadGate.Read(1, keys, rate, at, source.schema().columns().size());
         List<Object[]> rows = new ArrayList<>();
-        try (var pages = new ShardQuery(query, read, pin(rate), _ -> {});
-                WorkerSession session = workers.session()) {
+        try (var pages = new ShardQuery(
+                        engines, SampleQueryRequest.newBuilder().setQuery(query).build(), read, pin(rate), _ -> {});
+                ShardSession session = engines.session()) {
             QueryPage page;
             do {
                 page = pages.next(session);
@@ -195,7 +192,7 @@ final class TestReplica implements AutoCloseable {
 
     @Override
     public void close() {
-        workers.close();
+        engines.close();
         modelEngine.close();
         storage.close();
     }

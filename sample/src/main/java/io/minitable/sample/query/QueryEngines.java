@@ -1,0 +1,91 @@
+package io.minitable.sample.query;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.Settings;
+import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.engine.worker.WorkerOptions;
+import io.minitable.sample.derive.Derivations;
+import io.minitable.sample.scan.ScanExecutor;
+import io.minitable.sample.scan.ScanPool;
+import io.minitable.sample.scan.Unsupported;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** What a sample server's queries run on: the executor, the columns derived for it, and DuckDB's workers. */
+final class QueryEngines implements AutoCloseable {
+    private static final Duration SPARE_WORKER_IDLE_LIMIT = Duration.ofMinutes(1);
+
+    private final MeterRegistry meters;
+    private final int threads;
+    private final boolean reuse;
+    private final EngineWorkers workers;
+    private final Derivations derivations;
+    private final ScanPool pool;
+    private final ScanExecutor executor;
+
+    /** The folder is for scratch files. */
+    QueryEngines(Settings settings, MeterRegistry meters, Path folder) {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long memoryBytes = settings.bytes("sample.memory", Math.max(machineBytes / 6, 256L << 20));
+        long heapBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory());
+        this.meters = meters;
+        this.threads = settings.count(
+                "sample.query_threads", Math.min(Runtime.getRuntime().availableProcessors(), 16));
+        this.reuse = settings.flag("sample.reuse", true);
+        int scanThreads = settings.count("sample.scan_threads", threads);
+        this.workers = new EngineWorkers(
+                folder,
+                new WorkerOptions(memoryBytes, Math.ceilDiv(scanThreads, 2), SPARE_WORKER_IDLE_LIMIT, true, List.of()),
+                Thread::startVirtualThread,
+                meters,
+                "sample");
+        this.derivations = new Derivations(workers, heapBytes / 6, meters);
+        this.pool = new ScanPool(scanThreads);
+        // A table that doubles takes thrice its size for a moment, which the count does not see.
+        this.executor =
+                new ScanExecutor(pool, heapBytes / 5, settings.orZero().bytes("sample.reuse_memory", heapBytes / 6));
+        Gauge.builder("minitable.sample.query.bytes", executor, ScanExecutor::workBytes)
+                .description("Memory of the groups and lists of running queries")
+                .register(meters);
+        Gauge.builder("minitable.sample.reuse.bytes", executor, ScanExecutor::reuseBytes)
+                .description("Memory of the groups that are kept for repeated queries")
+                .register(meters);
+    }
+
+    /** How many queries can keep a core busy at once. */
+    int threads() {
+        return threads;
+    }
+
+    boolean reuses() {
+        return reuse;
+    }
+
+    ScanExecutor executor() {
+        return executor;
+    }
+
+    ShardSession session() {
+        return new ShardSession(workers.session(), derivations.open());
+    }
+
+    void countFallback(Unsupported cause) {
+        Counter.builder("minitable.sample.fallbacks")
+                .tag("reason", cause.reason())
+                .description("Partial queries that the executor left to DuckDB")
+                .register(meters)
+                .increment();
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+        workers.close();
+    }
+}
