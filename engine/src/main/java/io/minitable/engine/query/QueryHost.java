@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a role's partial queries off its loop, and serves their later pages and their cancellation. Used on the loop. */
 public final class QueryHost<S extends QuerySession> {
-    private static final Duration LIGHT_SLOT_TIME = Duration.ofMillis(100);
-    private static final Duration HEAVY_SLOT_TIME = Duration.ofSeconds(1);
+    /** How many of one user's queries may run beside those that have just begun. */
+    private static final int SLOW_LIGHT = 16;
+
+    private static final int SLOW_HEAVY = 32;
 
     private final Loop loop;
     private final Supplier<S> sessions;
     private final QuerySlots light;
-    /** Apart, so that light queries never wait behind scans. Fewer run at once, as each can use several cores. */
+    /** Apart, so that light queries never wait behind scans.  */
     private final QuerySlots heavy;
 
     private final int maxQueries;
@@ -49,8 +51,8 @@ public final class QueryHost<S extends QuerySession> {
             Environment environment, String role, QueryMethods.Paging paging, int threads, Supplier<S> sessions) {
         this.loop = environment.loop();
         this.sessions = sessions;
-        this.light = new QuerySlots(environment, role + "-query", threads, LIGHT_SLOT_TIME);
-        this.heavy = new QuerySlots(environment, role + "-scan", Math.max(2, threads / 2), HEAVY_SLOT_TIME);
+        this.light = new QuerySlots(environment, role + "-query", threads, SLOW_LIGHT);
+        this.heavy = new QuerySlots(environment, role + "-scan", threads, SLOW_HEAVY);
         this.maxQueries = environment.settings().count(role + ".max_queries", 8192);
         this.maxCursors = environment.settings().count(role + ".max_cursors", 128);
         this.timeLimit = environment.settings().duration(role + ".query_time_limit", Duration.ofMinutes(10));
@@ -81,7 +83,10 @@ public final class QueryHost<S extends QuerySession> {
      * @param timeoutMillis for each page, waiting included; 0 for this node's limit
      */
     public CompletableFuture<QueryPage> start(
-            long queryId, long timeoutMillis, Supplier<CompletableFuture<PageSource<S>>> admission) {
+            long queryId,
+            Requester requester,
+            long timeoutMillis,
+            Supplier<CompletableFuture<PageSource<S>>> admission) {
         Paged repeated = queries.get(queryId);
         if (repeated != null) {
             return repeated.page(0);
@@ -90,9 +95,15 @@ public final class QueryHost<S extends QuerySession> {
             return CompletableFuture.failedFuture(overloaded("queries"));
         }
         long limitMillis = timeoutMillis > 0 ? Math.min(timeoutMillis, timeLimit.toMillis()) : timeLimit.toMillis();
-        var query = new Paged(queryId, Duration.ofMillis(limitMillis), admission.get());
+        var query = new Paged(queryId, requester, Duration.ofMillis(limitMillis), admission.get());
         queries.put(queryId, query);
         return query.page(0);
+    }
+
+    /** As the other {@code start}, for queries that all take their turns as one user's. */
+    public CompletableFuture<QueryPage> start(
+            long queryId, long timeoutMillis, Supplier<CompletableFuture<PageSource<S>>> admission) {
+        return start(queryId, Requester.UNKNOWN, timeoutMillis, admission);
     }
 
     /** Makes a query fail with this reason, or frees its unread pages. */
@@ -122,6 +133,7 @@ public final class QueryHost<S extends QuerySession> {
     /** A query that is either computing a page or idle between two. It is forgotten with its last page. */
     private final class Paged {
         private final long id;
+        private final Requester requester;
         private final Duration pageLimit;
         private final CompletableFuture<PageSource<S>> source;
         private final HostedQuery<S> hosted = new HostedQuery<>(sessions);
@@ -130,8 +142,9 @@ public final class QueryHost<S extends QuerySession> {
         private Loop.@Nullable Timer timer;
         private boolean idle;
 
-        Paged(long id, Duration pageLimit, CompletableFuture<PageSource<S>> source) {
+        Paged(long id, Requester requester, Duration pageLimit, CompletableFuture<PageSource<S>> source) {
             this.id = id;
+            this.requester = requester;
             this.pageLimit = pageLimit;
             this.source = source;
         }
@@ -147,8 +160,8 @@ public final class QueryHost<S extends QuerySession> {
             setIdle(false);
             stopAfter(pageLimit, "canceling statement due to statement timeout");
             long startNanos = loop.nanoTime();
-            latest = source.thenCompose(
-                            admitted -> (admitted.isHeavy() ? heavy : light).run(() -> hosted.nextPage(admitted)))
+            latest = source.thenCompose(admitted ->
+                            (admitted.isHeavy() ? heavy : light).run(requester, () -> hosted.nextPage(admitted)))
                     .whenComplete((page, _) -> {
                         pageTime.record(loop.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
                         afterPage(page);
@@ -193,7 +206,7 @@ public final class QueryHost<S extends QuerySession> {
         private void release() {
             setIdle(false);
             forget();
-            source.thenCompose(admitted -> light.run(() -> {
+            source.thenCompose(admitted -> light.run(requester, () -> {
                 hosted.release(admitted);
                 return true;
             }));

@@ -4,76 +4,27 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Worker;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Runs a few queries at a time, in order of arrival, so that a burst finishes sooner on average. A query that has
- * run for a while gives up its slot and runs on beside the others, so that it cannot make them wait for its end. Used
- * on the loop.
- */
+/** Runs queries in their {@link Turns}, each on a thread of its own. Used on the loop. */
 final class QuerySlots {
-    private static final int MAX_SLOW = 16;
+    private static final Duration SEAT_TIME = Duration.ofMillis(50);
 
-    private final Loop loop;
+    private final Turns turns;
     private final Worker worker;
-    private final int slots;
-    private final Duration slotTime;
-    private final Queue<Runnable> waiting = new ArrayDeque<>();
-    private int quick;
-    private int slow;
 
-    QuerySlots(Environment environment, String name, int slots, Duration slotTime) {
-        this.loop = environment.loop();
-        this.worker = environment.newWorker(name, slots + MAX_SLOW);
-        this.slots = slots;
-        this.slotTime = slotTime;
+    /** One user may have {@code slow} queries running beside those that fill the seats. */
+    QuerySlots(Environment environment, String name, int seats, int slow) {
+        Loop loop = environment.loop();
+        int room = 2 * (seats + slow);
+        this.turns = new Turns(seats, SEAT_TIME, room, loop::nanoTime, loop::schedule);
+        this.worker = environment.newWorker(name, room);
     }
 
-    <T> CompletableFuture<T> run(Callable<T> task) {
-        var turn = new CompletableFuture<Slot>();
-        waiting.add(() -> turn.complete(new Slot()));
-        CompletableFuture<T> result =
-                turn.thenCompose(slot -> worker.call(task).whenComplete((_, _) -> slot.release()));
-        startNext();
-        return result;
-    }
-
-    private void startNext() {
-        while (quick < slots && quick + slow < slots + MAX_SLOW && !waiting.isEmpty()) {
-            waiting.remove().run();
-        }
-    }
-
-    private final class Slot {
-        private final Loop.Timer timer = loop.schedule(slotTime, this::giveUp);
-        private boolean isSlow;
-        private boolean released;
-
-        Slot() {
-            quick++;
-        }
-
-        private void giveUp() {
-            if (!released) {
-                isSlow = true;
-                quick--;
-                slow++;
-                startNext();
-            }
-        }
-
-        void release() {
-            released = true;
-            timer.cancel();
-            if (isSlow) {
-                slow--;
-            } else {
-                quick--;
-            }
-            startNext();
-        }
+    <T> CompletableFuture<T> run(Requester requester, Callable<T> task) {
+        return turns.request(requester.user(), 1)
+                .begun()
+                .thenCompose(turn -> worker.call(task).whenComplete((_, _) -> turn.close()));
     }
 }

@@ -116,10 +116,21 @@ public final class WorkerSession implements QuerySession {
         return call();
     }
 
+    /** As {@link #query}, for pages that {@link RowBatches#values} reads. */
+    public WorkerPage queryValuePage(String sql) {
+        unsent.setAsValues(true);
+        return query(sql, VALUES_PAGE_BYTES);
+    }
+
+    /** The page that follows such a one. */
+    public WorkerPage nextValuePage() {
+        unsent.setAsValues(true);
+        return nextPage(VALUES_PAGE_BYTES);
+    }
+
     /** As {@link #query}, but gives the Java values of {@link ResultCursor#next}. */
     public Iterator<@Nullable Object[]> queryValues(String sql) {
-        unsent.setAsValues(true);
-        WorkerPage first = query(sql, VALUES_PAGE_BYTES);
+        WorkerPage first = queryValuePage(sql);
         return new AbstractIterator<>() {
             private Iterator<@Nullable Object[]> rows =
                     RowBatches.values(first.getRows()).iterator();
@@ -128,8 +139,7 @@ public final class WorkerSession implements QuerySession {
             @Override
             protected @Nullable Object @Nullable [] computeNext() {
                 while (!rows.hasNext() && more) {
-                    unsent.setAsValues(true);
-                    WorkerPage page = nextPage(VALUES_PAGE_BYTES);
+                    WorkerPage page = nextValuePage();
                     rows = RowBatches.values(page.getRows()).iterator();
                     more = page.getMore();
                 }

@@ -2,6 +2,7 @@ package io.minitable.gateway.statement;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.engine.query.Requester;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Binder;
@@ -122,6 +123,7 @@ public final class StatementContext {
                 session.transaction().pin(),
                 session.transaction().snapshot(),
                 session.seenWatermark(),
+                new Requester(session.user(), session.processId()),
                 cancellation);
     }
 

@@ -1,7 +1,5 @@
 package io.minitable.sql.digits;
 
-import static java.util.stream.Collectors.joining;
-
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.PlanFunction;
@@ -11,7 +9,6 @@ import io.minitable.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the expressions that make {@linkplain Recipes recipes}, and those that work them out. */
 public final class Recipe {
@@ -50,18 +47,6 @@ public final class Recipe {
     /** The parts of a {@link #sequence}, or none if the recipe is something else. */
     static List<Scalar> partsOf(Scalar recipe) {
         return PlanFunction.RECIPE_SEQUENCE.is(recipe) ? recipe.children() : List.of();
-    }
-
-    /** Whether {@link #join} is this expression's twin. */
-    public static boolean isMadeBy(Scalar scalar) {
-        return operandOf(scalar).isPresent() || !partsOf(scalar).isEmpty();
-    }
-
-    /** Makes a recipe without the engine. */
-    public static @Nullable String join(List<@Nullable Object> parts) {
-        return parts.contains(null)
-                ? null
-                : parts.stream().map(String::valueOf).collect(joining(String.valueOf(Recipes.SEPARATOR)));
     }
 
     /** The value, in the Java form of the result's type. */

@@ -19,6 +19,9 @@ import io.minitable.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -35,6 +38,16 @@ public enum Formula {
     QUANTILE_RANK(inputs -> Quantiles.ranks(inputs[1], inputs[2], inputs[0]));
 
     private static final String PREFIX = "minitable_";
+    private static final Map<String, ToDoubleFunction<double[]>> BY_NAME = new TreeMap<>();
+
+    static {
+        for (Formula formula : values()) {
+            BY_NAME.put(formula.nameOf(Side.LOW), formula.low);
+            BY_NAME.put(formula.nameOf(Side.HIGH), formula.high);
+        }
+        BY_NAME.put(
+                DISTINCT.nameOf(Side.ESTIMATE), inputs -> frequencies(inputs).estimate(inputs[0]));
+    }
 
     private final ToDoubleFunction<double[]> low;
     private final ToDoubleFunction<double[]> high;
@@ -52,12 +65,12 @@ public enum Formula {
 
     /** Gives an engine all the formulas. */
     public static void defineIn(Engine engine) {
-        for (Formula formula : values()) {
-            engine.defineFunction(formula.nameOf(Side.LOW), formula.low);
-            engine.defineFunction(formula.nameOf(Side.HIGH), formula.high);
-        }
-        engine.defineFunction(
-                DISTINCT.nameOf(Side.ESTIMATE), inputs -> frequencies(inputs).estimate(inputs[0]));
+        BY_NAME.forEach(engine::defineFunction);
+    }
+
+    /** The function that templates call by this name. */
+    public static Optional<ToDoubleFunction<double[]>> named(String name) {
+        return Optional.ofNullable(BY_NAME.get(name));
     }
 
     /** Whether the expression itself is one that only a gateway can compute: a formula, or a fact about the answer. */

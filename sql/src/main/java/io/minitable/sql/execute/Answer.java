@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import io.minitable.sql.estimate.Caveat;
 import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.fetch.SampleView;
@@ -60,7 +61,7 @@ final class Answer implements QueryResult {
     /** Makes this the answer of a sample, if it is still fresh enough once its first rows are there. */
     Freshness certify(SampleView view, ReadSettings settings) {
         computeAhead();
-        Freshness freshness = Freshness.now(view, settings).requireAccepted(settings);
+        Freshness freshness = Freshness.ofAnswer(view, settings);
         notices.addFirst(freshness.notice(query.origins().largestRate()));
         watermark = OptionalLong.of(view.watermark());
         Set<Caveat> caveats = query.estimates().caveats();

@@ -29,29 +29,19 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
 public final class ClusterQueryRunner implements QueryRunner {
-    private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
-    private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
-
     private final Cluster cluster;
     private final Engines engines;
     private final WatermarkReader watermarks;
     private final SampleFetcher samples;
     private final SourceReader source;
     private final TailFetcher tailFetcher;
-    /** A queue for each tenfold of the rate, so that quick queries do not wait behind slow ones. */
-    private final TreeMap<Rate, SampleTurns> turnsFromRate = new TreeMap<>();
-
+    private final Admission admission;
     private final int twoRoundRows;
     private final Counter retries;
 
@@ -63,15 +53,14 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.engines = new Engines(directory, settings, meters);
         this.watermarks = new WatermarkReader(environment, cluster);
         this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
-        var spools = new Spools(engines.directory(), settings, meters);
+        Spools spools = engines.spools();
         this.samples = new SampleFetcher(environment.rpc(), spools, meters);
         this.source = new SourceReader(environment, cluster, client, spools);
         this.tailFetcher = new TailFetcher(environment, cluster);
-        Stream.of("0.01%", "0.1%", "1%", "10%")
-                .map(Rate::parse)
-                .forEach(rate -> turnsFromRate.put(rate, new SampleTurns(rate, settings, meters)));
+        this.admission = new Admission(settings, meters);
         this.retries = Counter.builder("minitable.gateway.sample.retries")
-                .description("Sample queries started again because no replica of a shard answered")
+                .description(
+                        "Sample queries started again because no replica of a shard answered, or they took too long in a crowd")
                 .register(meters);
     }
 
@@ -100,47 +89,21 @@ public final class ClusterQueryRunner implements QueryRunner {
         Map<StoredColumn, ColumnTail> tails =
                 tailFetcher.fetch(query.estimates().inquiry().columns(), context.cancellation());
         var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
-        // This wait is outside the turn, so that a stuck table takes no turns from the others.
-        choice.awaitEarlierReads();
-        SampleTurns turns = Objects.requireNonNullElse(
-                        turnsFromRate.floorEntry(query.origins().largestRate()), turnsFromRate.firstEntry())
-                .getValue();
-        // Waiting for a turn makes no answer fresher whose watermark is fixed, and a minimum has a wait of its own.
-        return choice.fixed().isPresent() || context.settings().minWatermark().isPresent()
-                ? readSamples(query, tails, choice, context)
-                : turns.inTurn(
-                        choice.remaining().dividedBy(2),
-                        context.cancellation(),
-                        () -> readSamples(query, tails, choice, context));
+        return new SampleAttempts(admission, query.origins().largestRate(), choice, context, retries)
+                .run(view -> readSamples(query, tails, view, context));
     }
 
     private Answer readSamples(
-            PreparedQuery query, Map<StoredColumn, ColumnTail> tails, WatermarkChoice choice, QueryContext context) {
-        MinitableException earlier = null;
-        for (Duration pause = FIRST_PAUSE; ; pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE))) {
-            MinitableException lastFailure = earlier;
-            try {
-                return engines.start(context.cancellation(), execution -> {
-                    SampleView view = choice.choose(lastFailure);
-                    PreparedQuery informed = Surveyor.of(view.reading())
-                            .inform(
-                                    query,
-                                    tails,
-                                    read -> samples.fetch(read, view, context.cancellation()),
-                                    plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
-                    return answer(informed, view, execution, context);
-                });
-            } catch (SampleFetcher.Unanswered failure) {
-                boolean isGone =
-                        failure.is(SqlState.TOO_STALE) && choice.fixed().isPresent();
-                if (isGone || failure.equals(earlier) || choice.remaining().compareTo(pause) < 0) {
-                    throw failure;
-                }
-                earlier = failure;
-            }
-            retries.increment();
-            context.cancellation().pause(pause);
-        }
+            PreparedQuery query, Map<StoredColumn, ColumnTail> tails, SampleView view, QueryContext context) {
+        return engines.start(context.cancellation(), execution -> {
+            PreparedQuery informed = Surveyor.of(view.reading())
+                    .inform(
+                            query,
+                            tails,
+                            read -> samples.fetch(read, view, context.cancellation()),
+                            plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
+            return answer(informed, view, execution, context);
+        });
     }
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
@@ -162,8 +125,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         try (var reading = source.new Reading(plan.reads(), options, context.cancellation())) {
             plan.reads().forEach(read -> execution.add(read, fetch(read, view, reading, context)));
         }
-        Freshness freshness =
-                view == null ? null : Freshness.now(view, context.settings()).requireAccepted(context.settings());
+        Freshness freshness = view == null ? null : Freshness.ofAnswer(view, context.settings());
         var answer = new Answer(
                 execution, PreparedQuery.withAge(plan.finalQuery(), freshness), query, context.cancellation());
         if (view != null && freshness != null) {

@@ -10,6 +10,7 @@ import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.engine.worker.WorkerSession;
 import io.minitable.sql.estimate.Formula;
 import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.Spools;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.function.Function;
 final class Engines implements AutoCloseable {
     private static final Duration SPARE_IDLE_LIMIT = Duration.ofMinutes(1);
 
-    private final Path directory;
+    private final Spools spools;
     private final EngineWorkers workers;
 
     /** Gives a worker the formulas of estimates. */
@@ -31,7 +32,7 @@ final class Engines implements AutoCloseable {
     }
 
     Engines(Path directory, Settings settings, MeterRegistry meters) {
-        this.directory = Folders.create(directory);
+        this.spools = new Spools(Folders.create(directory), settings, meters);
         var options = new WorkerOptions(
                 settings.bytes("gateway.query_memory", 1L << 30),
                 settings.count(
@@ -44,8 +45,8 @@ final class Engines implements AutoCloseable {
                 new EngineWorkers(directory.resolve("workers"), options, Thread::startVirtualThread, meters, "gateway");
     }
 
-    Path directory() {
-        return directory;
+    Spools spools() {
+        return spools;
     }
 
     /** Starts a query, more than once if it finds no room. The result owns the execution that it was given. */
@@ -61,9 +62,11 @@ final class Engines implements AutoCloseable {
         }
     }
 
-    private static <T> T attempt(Execution execution, Function<Execution, T> query) {
+    private <T> T attempt(Execution execution, Function<Execution, T> query) {
         try {
-            return query.apply(execution);
+            T result = query.apply(execution);
+            execution.handOver(spools);
+            return result;
         } catch (RuntimeException | Error failure) {
             execution.closeFeeds();
             throw failure;

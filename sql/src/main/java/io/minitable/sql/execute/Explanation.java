@@ -6,6 +6,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.evaluate.Evaluator;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
@@ -41,9 +42,8 @@ final class Explanation {
         plan.reads().forEach(explanation::add);
         Probe.allIn(plan.finalQuery()).forEach(probe -> explanation.lines.add("Check: " + probe.description()));
         explanation.lines.add(
-                DirectQuery.canRun(plan.finalQuery())
+                Evaluator.of(plan.finalQuery()).filter(Evaluator::isListing).isPresent()
                                 && plan.finalQuery().scalars().stream().allMatch(Variable.class::isInstance)
-                                && !DirectQuery.holdsRows(plan.finalQuery())
                         ? "Gateway: passes the rows on"
                         : "Gateway: "
                                 + DuckDbSql.query(

@@ -1,5 +1,6 @@
 package io.minitable.sql.execute;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -26,6 +27,34 @@ record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isS
         Duration limit = settings.maxStaleness();
         return new Freshness(
                 watermark, millis, micros.isPresent(), micros.isEmpty() || millis > limit.toMillis(), limit);
+    }
+
+    /** The age of an answer that is being computed, which the analyst still accepts. */
+    static Freshness ofAnswer(SampleView view, ReadSettings settings) {
+        Freshness freshness = now(view, settings);
+        view.requireFresh().run();
+        return freshness;
+    }
+
+    /** A query has taken so long that its answer would be stale, though the sample was not behind. */
+    @SuppressWarnings("serial")
+    static final class Outlasted extends MinitableException {
+        private Outlasted(long tookMillis, Duration limit) {
+            super(
+                    SqlState.OVERLOADED,
+                    "the query has run for %d ms, so its answer would be older than minitable.max_staleness, %d ms"
+                            .formatted(tookMillis, limit.toMillis()),
+                    "Raise minitable.max_staleness, use a smaller sample, or SET minitable.on_stale = 'mark'.");
+        }
+    }
+
+    /** As {@link #requireAccepted}, but blames the query if it has added more to the age than the watermark began with. */
+    void requireAcceptedSince(Freshness first, ReadSettings settings) {
+        long tookMillis = ageMillis - first.ageMillis;
+        if (isStale && isAgeKnown && !settings.markStale() && tookMillis > first.ageMillis) {
+            throw new Outlasted(tookMillis, limit);
+        }
+        requireAccepted(settings);
     }
 
     Freshness requireAccepted(ReadSettings settings) {

@@ -4,6 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.tree.Relation;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,5 +1,6 @@
 package io.minitable.sql.execute;
 
+import io.minitable.engine.query.Requester;
 import io.minitable.sql.fetch.BlockSnapshot;
 import io.minitable.sql.fetch.Cancellation;
 import org.jspecify.annotations.Nullable;
@@ -15,4 +16,5 @@ public record QueryContext(
         @Nullable WatermarkPin pin,
         @Nullable BlockSnapshot snapshot,
         SeenWatermark seen,
+        Requester requester,
         Cancellation cancellation) {}

@@ -10,6 +10,7 @@ import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.estimate.Survey;
+import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;

@@ -29,13 +29,17 @@ final class WatermarkChoice {
     /** A watermark that is too old gets this long to catch up, as it does just after a restart. */
     private static final Duration CATCH_UP = Duration.ofSeconds(1);
 
+    /** After a shorter wait, reading the watermark again would cost more than it could gain. */
+    private static final Duration NEGLIGIBLE_WAIT = Duration.ofMillis(5);
+
     private final WatermarkReader reader;
     private final Map<Table.Stored, Rate> rates;
     private final List<Long> tableIds;
     private final QueryContext context;
     private final ReadSettings settings;
     private final long startNanos = System.nanoTime();
-    private final long giveUpNanos;
+    private long patienceStartNanos = startNanos;
+    private final long patienceNanos;
 
     WatermarkChoice(WatermarkReader reader, Map<Table.Stored, Rate> rates, QueryContext context) {
         this.reader = reader;
@@ -46,11 +50,25 @@ final class WatermarkChoice {
         // A tenth is kept back, so that the error arrives within the limit.
         long patienceMillis =
                 Math.clamp(settings.maxStaleness().toMillis(), LEAST_PATIENCE.toMillis(), MOST_PATIENCE.toMillis());
-        this.giveUpNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(patienceMillis * 9 / 10);
+        this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(patienceMillis * 9 / 10);
+    }
+
+    private long giveUpNanos() {
+        return patienceStartNanos + patienceNanos;
     }
 
     Duration remaining() {
-        return Duration.ofNanos(giveUpNanos - System.nanoTime());
+        return Duration.ofNanos(giveUpNanos() - System.nanoTime());
+    }
+
+    void renewPatience() {
+        patienceStartNanos = System.nanoTime();
+    }
+
+    /** The view for a query that has waited for its turn. That time is not held against the servers. */
+    SampleView afterWait(Duration wait, SampleView before, @Nullable MinitableException earlier) {
+        patienceStartNanos += wait.toNanos();
+        return wait.compareTo(NEGLIGIBLE_WAIT) < 0 ? before : choose(earlier);
     }
 
     /** The watermark that {@code read_at} or the block's first read has fixed. */
@@ -75,7 +93,7 @@ final class WatermarkChoice {
         }
         long earlier = awaited.getAsLong();
         WatermarkReading reading = current();
-        long endNanos = settings.markStale() ? startNanos + catchUpNanos() : giveUpNanos;
+        long endNanos = settings.markStale() ? startNanos + catchUpNanos() : giveUpNanos();
         while (lowest(reading) < earlier && endNanos - System.nanoTime() > 0) {
             reading = await(earlier, Duration.ofNanos(Math.min(endNanos - System.nanoTime(), catchUpNanos())));
             Freshness.now(reading, lowest(reading), settings).requireAccepted(settings);
@@ -130,11 +148,13 @@ final class WatermarkChoice {
     }
 
     private SampleView viewAt(WatermarkReading reading, long watermark) {
+        Freshness first = Freshness.now(reading, watermark, settings);
         return new SampleView(
                 reading,
                 watermark,
-                giveUpNanos,
-                () -> Freshness.now(reading, watermark, settings).requireAccepted(settings));
+                giveUpNanos(),
+                context.requester(),
+                () -> Freshness.now(reading, watermark, settings).requireAcceptedSince(first, settings));
     }
 
     private WatermarkReading caughtUp(WatermarkReading first) {
@@ -151,7 +171,7 @@ final class WatermarkChoice {
             return reading;
         }
         Duration limit = Collections.min(List.of(settings.maxStaleness(), Duration.ofDays(1)));
-        WatermarkReading last = await(timestamp, limit.minusNanos(System.nanoTime() - startNanos));
+        WatermarkReading last = await(timestamp, limit.minusNanos(System.nanoTime() - patienceStartNanos));
         if (lowest(last) < timestamp) {
             throw SqlState.TOO_STALE.error(
                     "the watermark %d has not reached %s, %d, within minitable.max_staleness, %d ms"

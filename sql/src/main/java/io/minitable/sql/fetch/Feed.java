@@ -60,21 +60,6 @@ public interface Feed extends AutoCloseable {
                         .toList()));
     }
 
-    /** This feed, with chunks that were taken from it put back. */
-    default Feed after(Queue<Chunk> taken) {
-        return new Feed() {
-            @Override
-            public @Nullable Chunk next() {
-                return taken.isEmpty() ? Feed.this.next() : taken.remove();
-            }
-
-            @Override
-            public void close() {
-                Feed.this.close();
-            }
-        };
-    }
-
     /** This feed, which lets go of the snapshot as soon as it is used up or closed. */
     default Feed holding(Snapshot snapshot) {
         return new Feed() {

@@ -188,6 +188,8 @@ public final class SampleFetcher {
                     .setWatermark(view.watermark())
                     .setColumnCount(read.table().schema().columns().size())
                     .setQuery(query)
+                    .setUser(view.requester().user())
+                    .setSession(view.requester().session())
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
             running.add(new RemoteQuery(
                     server,

@@ -2,6 +2,7 @@ package io.minitable.sql.fetch;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
+import io.minitable.engine.query.Requester;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -16,7 +17,8 @@ import java.util.stream.IntStream;
  * @param giveUpNanos when, on {@link System#nanoTime}, a shard that is still silent counts as unreachable
  * @param requireFresh throws once the answer would be refused as stale, so that no server works on for nothing
  */
-public record SampleView(WatermarkReading reading, long watermark, long giveUpNanos, Runnable requireFresh) {
+public record SampleView(
+        WatermarkReading reading, long watermark, long giveUpNanos, Requester requester, Runnable requireFresh) {
     /** The part of a key range that one shard holds. */
     public record Part(ShardDescriptor shard, KeyRange keys) {}
 

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The space in which a gateway holds servers' answers until they are complete. */
 public final class Spools {
+    private static final int AHEAD_SHARE = 8;
+
     private final Path directory;
     private final long maxMemoryBytes;
     private final long maxDiskBytes;
@@ -38,7 +40,7 @@ public final class Spools {
     }
 
     /** One server's pages. They stay in memory while there is room, and then go to a file that has no name. */
-    final class Spool implements Feed {
+    public final class Spool implements Feed {
         private final Deque<RowBatch> inMemory = new ArrayDeque<>();
         private final Deque<Integer> sizesOnDisk = new ArrayDeque<>();
         private @Nullable FileChannel file;
@@ -50,7 +52,12 @@ public final class Spools {
             return rowCount;
         }
 
-        void add(RowBatch batch) {
+        /** Whether there is room for rows that nobody has asked for yet. They leave half of the disk to the others. */
+        public boolean mayGrowAhead() {
+            return fileBytes < maxDiskBytes / AHEAD_SHARE && diskBytes.get() < maxDiskBytes / 2;
+        }
+
+        public void add(RowBatch batch) {
             rowCount += batch.getRowCount();
             int size = batch.getSerializedSize();
             if (file == null && reserve(memoryBytes, size, maxMemoryBytes)) {
@@ -65,7 +72,7 @@ public final class Spools {
             fileBytes += size;
             sizesOnDisk.add(size);
             try {
-                batch.writeTo(Channels.newOutputStream(openFile()));
+                batch.writeTo(Channels.newOutputStream(openFile().position(fileBytes - size)));
             } catch (IOException failure) {
                 throw failed(failure);
             }

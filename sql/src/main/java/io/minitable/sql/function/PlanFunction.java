@@ -8,7 +8,9 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions that rewrites put into expressions which may run beside the rows. Users cannot call them. Each is NULL
@@ -72,13 +74,16 @@ public enum PlanFunction {
 
     private final String callName = "plan " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
     private final Function<Invocation, String> sql;
+    private final @Nullable String template;
 
     PlanFunction(String template) {
-        this(call -> call.fill(template));
+        this.sql = call -> call.fill(template);
+        this.template = template;
     }
 
     PlanFunction(Function<Invocation, String> sql) {
         this.sql = sql;
+        this.template = null;
     }
 
     private static String comparison(String operator) {
@@ -98,6 +103,24 @@ public enum PlanFunction {
 
     public Call call(SqlType type, List<Scalar> arguments) {
         return new Call(callName, arguments, type);
+    }
+
+    /** The call as its template, if it is of a function here. */
+    public static Optional<Scalar.Raw> asTemplate(Call call) {
+        for (PlanFunction function : values()) {
+            if (function.is(call)) {
+                return Optional.of(new Scalar.Raw(function.templateOf(call), call.arguments(), call.type()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private String templateOf(Call call) {
+        List<Scalar> arguments = call.arguments();
+        return template != null
+                ? template
+                : sql.apply(new Invocation(
+                        callName, arguments, call.type(), argument -> "{" + arguments.indexOf(argument) + "}"));
     }
 
     /** Whether the expression is a call of this function. */

@@ -88,7 +88,15 @@ public final class Scalars {
 
     /** Whether the expression or any operand below it passes the test. The relations of subqueries are not entered. */
     public static boolean contains(Scalar scalar, Predicate<Scalar> test) {
-        return test.test(scalar) || scalar.children().stream().anyMatch(child -> contains(child, test));
+        if (test.test(scalar)) {
+            return true;
+        }
+        for (Scalar child : scalar.children()) {
+            if (contains(child, test)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static boolean isVolatile(Scalar scalar) {

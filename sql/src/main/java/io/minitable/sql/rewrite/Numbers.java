@@ -1,7 +1,5 @@
 package io.minitable.sql.rewrite;
 
-import static io.minitable.sql.value.ValueOrder.exact;
-
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.emit.DuckDbSql;
@@ -13,14 +11,9 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The arithmetic that merges and scales partial results. Most of it has a twin in Java, so that a panel's few rows need
- * no engine.
- */
+/** The arithmetic that merges and scales partial results. */
 public final class Numbers {
     private static final String CAST = "CAST({0} AS ";
     private static final String TIMES = "{0} * +";
@@ -33,23 +26,12 @@ public final class Numbers {
 
     private Numbers() {}
 
-    /** A computation on a value that may be NULL, and on a second one if it takes two. */
-    public interface Operation {
-        @Nullable
-        Number apply(@Nullable Number first, @Nullable Number last);
-    }
-
     public static Scalar real(double value) {
         return new Constant(value, SqlType.DOUBLE);
     }
 
     public static boolean isNumber(SqlType type) {
         return isExact(type) || isDouble(type) || type.is(PgType.FLOAT4);
-    }
-
-    /** Whether Java can add values of this type as the engine does. */
-    public static boolean canAdd(SqlType type) {
-        return isExact(type) || isDouble(type);
     }
 
     public static boolean isExact(SqlType type) {
@@ -131,70 +113,7 @@ public final class Numbers {
         return own * weightOf(total.children().getFirst());
     }
 
-    /** The twin of one of the expressions above, unless it would have to round. */
-    public static Optional<Operation> inJava(Scalar.Raw raw) {
-        SqlType from = raw.arguments().isEmpty()
-                ? SqlType.UNKNOWN
-                : raw.arguments().getFirst().type();
-        return Optional.ofNullable(
-                !canAdd(from)
-                        ? null
-                        : switch (raw.template()) {
-                            case OR_ZERO -> (Operation) (count, _) -> count == null ? (Number) 0L : count;
-                            case FINITE -> (Operation) (total, _) -> requireFinite(total);
-                            case AVERAGE ->
-                                (Operation) (sum, count) -> sum == null || count == null || count.longValue() == 0
-                                        ? null
-                                        : (Number) (sum.doubleValue() / count.doubleValue());
-                            case String times
-                            when times.startsWith(TIMES) && !times.endsWith(AS_DOUBLE) ->
-                                times(new BigDecimal(times.substring(TIMES.length())));
-                            case String cast when cast.startsWith(CAST) -> cast(from, raw.type());
-                            default -> null;
-                        });
-    }
-
     public static boolean isOverflow(MinitableException failure) {
         return failure.is(SqlState.NUMERIC_OUT_OF_RANGE) && failure.getMessage().equals(OVERFLOW);
-    }
-
-    private static @Nullable Number requireFinite(@Nullable Number total) {
-        if (total != null && !Double.isFinite(total.doubleValue())) {
-            throw SqlState.NUMERIC_OUT_OF_RANGE.error(OVERFLOW);
-        }
-        return total;
-    }
-
-    public static Number add(Number one, Number other) {
-        return one instanceof Double real
-                ? (Number) (real + other.doubleValue())
-                : exact(one).add(exact(other));
-    }
-
-    private static Operation times(BigDecimal weight) {
-        return (total, _) -> switch (total) {
-            case null -> null;
-            case Double real -> (Number) (real * weight.doubleValue());
-            default -> exact(total).multiply(weight);
-        };
-    }
-
-    private static @Nullable Operation cast(SqlType from, SqlType to) {
-        if (isDouble(to)) {
-            return (value, _) -> value == null ? null : (Number) value.doubleValue();
-        }
-        if (!isExact(from) || from.scale() != to.scale() || !(to.is(PgType.INT8) || to.isFixedNumeric())) {
-            return null;
-        }
-        return (value, _) -> {
-            BigDecimal decimal = value == null ? null : exact(value);
-            if (decimal != null
-                    && (to.isInteger()
-                            ? decimal.unscaledValue().bitLength() >= Long.SIZE
-                            : decimal.precision() > to.precision())) {
-                throw SqlState.NUMERIC_OUT_OF_RANGE.error(to + " out of range");
-            }
-            return decimal;
-        };
     }
 }

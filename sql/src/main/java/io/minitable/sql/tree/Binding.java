@@ -1,6 +1,7 @@
 package io.minitable.sql.tree;
 
 import io.minitable.sql.tree.Scalar.Variable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -13,12 +14,17 @@ public record Binding(Variable variable, Scalar value) {
     }
 
     public static List<Variable> variables(List<Binding> bindings) {
-        return bindings.stream().map(Binding::variable).toList();
+        var variables = new Variable[bindings.size()];
+        Arrays.setAll(variables, i -> bindings.get(i).variable);
+        return List.of(variables);
     }
 
     static List<Binding> mapAll(List<Binding> bindings, UnaryOperator<Scalar> mapper) {
-        return bindings.stream()
-                .map(each -> new Binding(each.variable, mapper.apply(each.value)))
-                .toList();
+        return Mapping.all(bindings, each -> each.with(mapper.apply(each.value)));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private Binding with(Scalar replacement) {
+        return replacement == value ? this : new Binding(variable, replacement);
     }
 }

@@ -25,10 +25,6 @@ public sealed interface Scalar {
         return children;
     }
 
-    private static List<Scalar> mapAll(List<Scalar> scalars, UnaryOperator<Scalar> mapper) {
-        return scalars.stream().map(mapper).toList();
-    }
-
     /** A column of some relation. The name is only for people. */
     record Variable(int id, String name, SqlType type) implements Scalar {}
 
@@ -53,7 +49,12 @@ public sealed interface Scalar {
     record Call(String name, List<Scalar> arguments, SqlType type) implements Scalar {
         @Override
         public Call map(UnaryOperator<Scalar> mapper) {
-            return new Call(name, mapAll(arguments, mapper), type);
+            return new Call(name, Mapping.all(arguments, mapper), type);
+        }
+
+        @Override
+        public List<Scalar> children() {
+            return arguments;
         }
     }
 
@@ -69,7 +70,7 @@ public sealed interface Scalar {
     record Raw(String template, List<Scalar> arguments, SqlType type) implements Scalar {
         @Override
         public Raw map(UnaryOperator<Scalar> mapper) {
-            return new Raw(template, mapAll(arguments, mapper), type);
+            return new Raw(template, Mapping.all(arguments, mapper), type);
         }
     }
 
@@ -88,7 +89,7 @@ public sealed interface Scalar {
             implements Scalar {
         @Override
         public Subquery map(UnaryOperator<Scalar> mapper) {
-            return new Subquery(kind, mapAll(operands, mapper), operator, relation, type);
+            return new Subquery(kind, Mapping.all(operands, mapper), operator, relation, type);
         }
 
         public Subquery withRelation(Relation replacement) {
@@ -122,7 +123,7 @@ public sealed interface Scalar {
         public Aggregate map(UnaryOperator<Scalar> mapper) {
             return new Aggregate(
                     name,
-                    mapAll(arguments, mapper),
+                    Mapping.all(arguments, mapper),
                     distinct,
                     filter == null ? null : mapper.apply(filter),
                     SortKey.mapAll(order, mapper),
@@ -153,7 +154,7 @@ public sealed interface Scalar {
         public Window map(UnaryOperator<Scalar> mapper) {
             return new Window(
                     function.map(mapper),
-                    mapAll(partition, mapper),
+                    Mapping.all(partition, mapper),
                     SortKey.mapAll(order, mapper),
                     frame == null ? null : frame.map(mapper));
         }

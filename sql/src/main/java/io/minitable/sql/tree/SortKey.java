@@ -6,8 +6,6 @@ import java.util.function.UnaryOperator;
 /** One key of an ordering. */
 public record SortKey(Scalar value, boolean descending, boolean nullsFirst) {
     public static List<SortKey> mapAll(List<SortKey> keys, UnaryOperator<Scalar> mapper) {
-        return keys.stream()
-                .map(key -> new SortKey(mapper.apply(key.value), key.descending, key.nullsFirst))
-                .toList();
+        return Mapping.all(keys, key -> new SortKey(mapper.apply(key.value), key.descending, key.nullsFirst));
     }
 }

@@ -57,6 +57,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,8 @@ final class LocalTables implements AutoCloseable {
     private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
     private Rate surveyRate = Rate.WHOLE;
     private long rowsShipped;
+    private boolean isEngineOnly;
+    private @Nullable Execution lastExecution;
 
     private record Stored(Table.Stored table, TreeMap<Key, List<@Nullable Object>> rows) {}
 
@@ -181,6 +184,26 @@ final class LocalTables implements AutoCloseable {
 
     /** The answer without any planning, on the source or on the rows that TABLESAMPLE names. */
     List<List<@Nullable Object>> unsplit(String sql) {
+        return inEngine(() -> unplanned(sql));
+    }
+
+    /** Has the engine run the final steps of some queries, even where Java could. */
+    <T> T inEngine(Supplier<T> queries) {
+        isEngineOnly = true;
+        try {
+            return queries.get();
+        } finally {
+            isEngineOnly = false;
+        }
+    }
+
+    /** Whether the last query's final step ran in the engine. */
+    boolean usedEngine() {
+        return lastExecution != null && lastExecution.usesEngine();
+    }
+
+    /** As {@link #unsplit}, but in Java where that is possible. */
+    List<List<@Nullable Object>> unplanned(String sql) {
         BoundQuery bound = bind(sql);
         List<Read.Rows> reads = new ArrayList<>();
         List<Feed> feeds = new ArrayList<>();
@@ -218,6 +241,10 @@ final class LocalTables implements AutoCloseable {
         var cancellation = new Cancellation();
         try (var execution = new Execution(workers.session(), cancellation)) {
             feeding.accept(execution);
+            lastExecution = execution;
+            if (isEngineOnly) {
+                execution.useEngine();
+            }
             var answer = new Answer(execution, PreparedQuery.withAge(finalQuery, null), query, cancellation);
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (var row = answer.next(); row != null; row = answer.next()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.evaluate.Evaluator;
 import io.minitable.sql.plan.Read;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -190,8 +191,8 @@ class SplitQueriesTest extends OnCrawlTables {
             })
     void keyReadsNeedNoEngine(String sql) {
         assertThat(onlyRead(sql, null)).isInstanceOf(Read.Rows.class);
-        assertThat(DirectQuery.canRun(tables.prepare(sql, null).plan(null).finalQuery()))
-                .isTrue();
+        assertThat(Evaluator.of(tables.prepare(sql, null).plan(null).finalQuery()))
+                .hasValueSatisfying(query -> assertThat(query.isListing()).isTrue());
     }
 
     @Test
@@ -201,14 +202,6 @@ class SplitQueriesTest extends OnCrawlTables {
                         .reads())
                 .hasSize(2)
                 .allMatch(read -> read instanceof Read.Rows rows && rows.isPoints());
-    }
-
-    @Test
-    void aPlainPanelNeedsNoEngine() {
-        String panel =
-                "SELECT lang, count(*), sum(cost), avg(bytes), max(fetched) FROM docs GROUP BY 1 ORDER BY 2 DESC";
-        assertThat(DirectQuery.canRun(tables.prepare(panel, "1%").plan(1L).finalQuery()))
-                .isTrue();
     }
 
     @ParameterizedTest

@@ -1,19 +1,27 @@
-package io.minitable.sql.execute;
+package io.minitable.sql.evaluate;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are computed as they are asked for. */
-interface Rows {
+public interface Rows {
     /** Null after the last. */
     @Nullable
     Object @Nullable [] next();
 
     static Rows of(Iterator<@Nullable Object[]> rows) {
         return () -> rows.hasNext() ? rows.next() : null;
+    }
+
+    default Rows map(UnaryOperator<@Nullable Object[]> mapper) {
+        return () -> {
+            var row = next();
+            return row == null ? null : mapper.apply(row);
+        };
     }
 
     /** About how much of the heap a row or a value takes. */

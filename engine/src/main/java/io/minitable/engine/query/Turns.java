@@ -1,0 +1,214 @@
+package io.minitable.engine.query;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when queries begin. Any thread may call.
+ *
+ * <ul>
+ *   <li>A few <em>seats</em> keep a burst in order, so that it ends sooner on average. A query leaves its seat when it
+ *       ends or has run for a while, so nobody waits for the end of a slow one.
+ *   <li>A user's <em>load</em> is the weight of their running queries. It may grow only while it is below the room that all
+ *       loads leave. So one user takes half of the room at most, two take a third each, and some is left for a newcomer.
+ *   <li>Of the users who may begin a query, the one with the least load goes first. Each user's go in order.
+ *   <li>A query that is known to be dear weighs more than 1. It takes no seat, and a user's dear queries take a third of
+ *       the room at most, so they hold up no others.
+ * </ul>
+ */
+public final class Turns {
+    private final int seats;
+    private final long seatNanos;
+    private final int room;
+    private final LongSupplier nanoTime;
+    private final BiConsumer<Duration, Runnable> timer;
+    private final Map<String, User> users = new HashMap<>();
+    private final SequencedSet<User> waitingUsers = new LinkedHashSet<>();
+    private final SequencedSet<Turn> seated = new LinkedHashSet<>();
+    private int load;
+    private int waiting;
+    private boolean isTimerSet;
+
+    private static final class User {
+        private final String name;
+        private final SequencedSet<Turn> ordinary = new LinkedHashSet<>();
+        private final SequencedSet<Turn> dear = new LinkedHashSet<>();
+        private int load;
+        private int dearLoad;
+
+        User(String name) {
+            this.name = name;
+        }
+
+        boolean isWaiting() {
+            return !ordinary.isEmpty() || !dear.isEmpty();
+        }
+    }
+
+    /** The timer runs a task after a delay, and may be called from any thread. */
+    public Turns(int seats, Duration seatTime, int room, LongSupplier nanoTime, BiConsumer<Duration, Runnable> timer) {
+        this.seats = seats;
+        this.seatNanos = seatTime.toNanos();
+        this.room = room;
+        this.nanoTime = nanoTime;
+        this.timer = timer;
+    }
+
+    /** One query's place. Closing it ends its turn, or its wait. */
+    public final class Turn implements AutoCloseable {
+        private final User user;
+        private final int weight;
+        private final CompletableFuture<Turn> begun = new CompletableFuture<>();
+        private long begunNanos;
+        private boolean isClosed;
+
+        private Turn(User user, int weight) {
+            this.user = user;
+            this.weight = weight;
+        }
+
+        /** Completes on the thread that asked, that ended another turn, or that runs the timer's tasks. */
+        public CompletableFuture<Turn> begun() {
+            return begun;
+        }
+
+        private SequencedSet<Turn> queue() {
+            return weight > 1 ? user.dear : user.ordinary;
+        }
+
+        @Override
+        public void close() {
+            leave(this);
+            beginNext();
+        }
+    }
+
+    /** Asks for a turn, which must be closed. */
+    public Turn request(String user, int weight) {
+        Turn turn = enter(user, weight);
+        beginNext();
+        return turn;
+    }
+
+    /** The greatest weight that a turn is given. */
+    public int heaviest() {
+        return Math.max(2, room / 3);
+    }
+
+    public synchronized int waiting() {
+        return waiting;
+    }
+
+    /** The weight of the running queries that have left their seats, or never took one. */
+    public synchronized int slowLoad() {
+        vacateSeats();
+        return load - seated.size();
+    }
+
+    private synchronized Turn enter(String name, int weight) {
+        var turn = new Turn(users.computeIfAbsent(name, User::new), Math.min(weight, heaviest()));
+        turn.queue().add(turn);
+        waitingUsers.add(turn.user);
+        waiting++;
+        return turn;
+    }
+
+    private synchronized void leave(Turn turn) {
+        if (turn.isClosed) {
+            return;
+        }
+        turn.isClosed = true;
+        if (turn.queue().remove(turn)) {
+            waiting--;
+        } else {
+            seated.remove(turn);
+            addLoad(turn, -turn.weight);
+        }
+        if (!turn.user.isWaiting()) {
+            waitingUsers.remove(turn.user);
+            if (turn.user.load == 0) {
+                users.remove(turn.user.name);
+            }
+        }
+    }
+
+    private void addLoad(Turn turn, int change) {
+        load += change;
+        turn.user.load += change;
+        turn.user.dearLoad += turn.weight > 1 ? change : 0;
+    }
+
+    private void beginNext() {
+        takeNext().forEach(turn -> turn.begun.complete(turn));
+    }
+
+    private synchronized List<Turn> takeNext() {
+        vacateSeats();
+        List<Turn> taken = new ArrayList<>();
+        for (Turn turn = next(); turn != null; turn = next()) {
+            turn.queue().remove(turn);
+            waiting--;
+            waitingUsers.remove(turn.user);
+            if (turn.user.isWaiting()) {
+                waitingUsers.add(turn.user);
+            }
+            addLoad(turn, turn.weight);
+            turn.begunNanos = nanoTime.getAsLong();
+            if (turn.weight == 1) {
+                seated.add(turn);
+            }
+            taken.add(turn);
+        }
+        if (waiting > 0 && seated.size() == seats && !isTimerSet) {
+            isTimerSet = true;
+            timer.accept(Duration.ofNanos(Math.max(0, nanosLeft(seated.getFirst()))), this::timeIsUp);
+        }
+        return taken;
+    }
+
+    private void timeIsUp() {
+        synchronized (this) {
+            isTimerSet = false;
+        }
+        beginNext();
+    }
+
+    private long nanosLeft(Turn turn) {
+        return turn.begunNanos + seatNanos - nanoTime.getAsLong();
+    }
+
+    private void vacateSeats() {
+        while (!seated.isEmpty() && nanosLeft(seated.getFirst()) <= 0) {
+            seated.removeFirst();
+        }
+    }
+
+    private @Nullable Turn next() {
+        Turn best = null;
+        for (User user : waitingUsers) {
+            Turn ready = best == null || user.load < best.user.load ? readyTurnOf(user) : null;
+            if (ready != null && user.load == 0) {
+                return ready;
+            }
+            best = ready == null ? best : ready;
+        }
+        return best;
+    }
+
+    private @Nullable Turn readyTurnOf(User user) {
+        int free = room - load;
+        if (!user.dear.isEmpty() && user.dearLoad < free && user.dearLoad + user.dear.getFirst().weight <= heaviest()) {
+            return user.dear.getFirst();
+        }
+        return !user.ordinary.isEmpty() && user.load < free && seated.size() < seats ? user.ordinary.getFirst() : null;
+    }
+}

@@ -1,0 +1,93 @@
+package io.minitable.engine.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.engine.query.Turns.Turn;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TurnsTest {
+    private static final Duration SEAT_TIME = Duration.ofMillis(100);
+
+    private final Queue<Runnable> timers = new ArrayDeque<>();
+    private long nanos;
+    private final Turns turns = new Turns(4, SEAT_TIME, 24, () -> nanos, (_, task) -> timers.add(task));
+
+    private List<Turn> request(String user, int weight, int count) {
+        return Stream.generate(() -> turns.request(user, weight)).limit(count).toList();
+    }
+
+    private void letAnHourPass() {
+        for (long end = nanos + Duration.ofHours(1).toNanos(); nanos < end; ) {
+            nanos += SEAT_TIME.toNanos();
+            if (!timers.isEmpty()) {
+                timers.remove().run();
+            }
+        }
+    }
+
+    private static long begun(List<Turn> requested) {
+        return requested.stream().filter(turn -> turn.begun().isDone()).count();
+    }
+
+    @Test
+    void aBurstGoesThroughTheSeatsInOrder() {
+        List<Turn> burst = request("ann", 1, 100);
+        for (int ended = 0; ended < 96; ended++) {
+            assertThat(begun(burst)).isEqualTo(ended + 4);
+            assertThat(burst.get(ended + 3).begun()).isDone();
+            burst.get(ended).close();
+        }
+    }
+
+    @Test
+    void noWaitLetsAUserTakeMoreThanHalfOfTheRoom() {
+        List<Turn> endless = request("ann", 1, 100);
+        letAnHourPass();
+        assertThat(begun(endless)).isEqualTo(12);
+        assertThat(turns.slowLoad()).isEqualTo(12);
+        assertThat(turns.request("bob", 1).begun()).isDone();
+    }
+
+    @Test
+    void twoUsersWithEndlessQueriesLeaveRoomForAThird() {
+        List<Turn> first = request("ann", 1, 100);
+        List<Turn> second = request("bob", 1, 100);
+        letAnHourPass();
+        assertThat(List.of(begun(first), begun(second))).containsOnly(8L);
+        assertThat(begun(request("cat", 1, 4))).isEqualTo(4);
+    }
+
+    @Test
+    void aUserWithLessRunningPassesAnothersBurst() {
+        List<Turn> burst = request("ann", 1, 100);
+        Turn other = turns.request("bob", 1);
+        burst.getFirst().close();
+        assertThat(other.begun()).isDone();
+        assertThat(begun(burst)).isEqualTo(4);
+    }
+
+    @Test
+    void dearQueriesRunFewAtATimeAndHoldUpNoOthers() {
+        List<Turn> dear = request("ann", 4, 10);
+        assertThat(begun(dear)).isEqualTo(2);
+        assertThat(begun(request("ann", 1, 4))).isEqualTo(4);
+        dear.getFirst().close();
+        assertThat(begun(dear)).isEqualTo(3);
+    }
+
+    @Test
+    void closingTwiceOrWhileWaitingLosesNoRoom() {
+        List<Turn> burst = request("ann", 1, 100);
+        burst.reversed().forEach(Turn::close);
+        burst.forEach(Turn::close);
+        assertThat(turns.waiting()).isZero();
+        List<Turn> later = request("ann", 1, 100);
+        letAnHourPass();
+        assertThat(begun(later)).isEqualTo(12);
+    }
+}

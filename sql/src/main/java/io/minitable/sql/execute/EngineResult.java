@@ -1,0 +1,148 @@
+package io.minitable.sql.execute;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.engine.RowBatches;
+import io.minitable.engine.worker.WorkerSession;
+import io.minitable.protocol.RowBatch;
+import io.minitable.protocol.WorkerPage;
+import io.minitable.sql.evaluate.Rows;
+import io.minitable.sql.fetch.Feed;
+import io.minitable.sql.fetch.Spools;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a query in a worker. A sort, a grouping or a join keeps the worker's memory until its last row is read. So
+ * if the client is slow, the rest are moved to a spool, and the session is closed. An error among them waits for the reader.
+ */
+final class EngineResult implements Rows, AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMillis(250);
+
+    private final WorkerSession session;
+    private final boolean holdsMemory;
+
+    /** Fair, so that the reader takes turns with the thread that spools. It guards the session and the next four. */
+    private final Lock lock = new ReentrantLock(true);
+
+    private Spools.@Nullable Spool spool;
+    private @Nullable RuntimeException failure;
+    private boolean hasMore;
+    private boolean isClosed;
+    private Iterator<@Nullable Object[]> rows;
+
+    /** Starts the query, and waits for its first rows. */
+    EngineResult(WorkerSession session, Relation query, String sql) {
+        this.session = session;
+        this.holdsMemory = holdsMemory(query);
+        WorkerPage first = session.queryValuePage(sql);
+        this.hasMore = first.getMore();
+        this.rows = RowBatches.values(first.getRows()).iterator();
+    }
+
+    /** A mere series may have no end, and is not worth a spool. */
+    private static boolean holdsMemory(Relation query) {
+        return switch (query) {
+            case Relation.Values _ -> false;
+            case Relation.Project _, Relation.Filter _, Relation.Unnest _, Relation.Limit _ ->
+                holdsMemory(query.inputs().getFirst())
+                        || query.scalars().stream()
+                                .anyMatch(scalar -> Scalars.contains(scalar, Scalar.Subquery.class::isInstance));
+            default -> true;
+        };
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] next() {
+        while (!rows.hasNext()) {
+            RowBatch page = nextPage();
+            if (page == null) {
+                return null;
+            }
+            rows = RowBatches.values(page).iterator();
+        }
+        return rows.next();
+    }
+
+    private @Nullable RowBatch nextPage() {
+        lock.lock();
+        try {
+            if (spool != null && spool.next() instanceof Feed.Chunk.Encoded(RowBatch spooled)) {
+                return spooled;
+            } else if (failure != null) {
+                throw failure;
+            }
+            return hasMore ? fetch() : null;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private RowBatch fetch() {
+        WorkerPage page = session.nextValuePage();
+        hasMore = page.getMore();
+        return page.getRows();
+    }
+
+    /** Nobody else may use the session after this, until the result is closed. */
+    void spoolIfSlow(Spools spools) {
+        if (holdsMemory && !isClosed) {
+            CompletableFuture.delayedExecutor(PATIENCE.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                    .execute(() -> {
+                        boolean goesOn = true;
+                        while (goesOn) {
+                            goesOn = spoolPage(spools);
+                        }
+                    });
+        }
+    }
+
+    /** Whether to go on. */
+    private boolean spoolPage(Spools spools) {
+        lock.lock();
+        try {
+            if (isClosed) {
+                return false;
+            }
+            spool = spool == null ? spools.new Spool() : spool;
+            if (hasMore && spool.mayGrowAhead()) {
+                spool.add(fetch());
+                return true;
+            }
+        } catch (MinitableException later) {
+            failure = later;
+            hasMore = false;
+        } finally {
+            if (!hasMore && !isClosed) {
+                session.close();
+            }
+            lock.unlock();
+        }
+        return false;
+    }
+
+    /** Once it returns, the session is the caller's again. */
+    @Override
+    public void close() {
+        if (!lock.tryLock()) {
+            session.cancel(SqlState.QUERY_CANCELED.error("the rest of the result is not needed"));
+            lock.lock();
+        }
+        try {
+            isClosed = true;
+            if (spool != null) {
+                spool.close();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.minitable.sql.execute;
+
+import com.google.common.collect.Iterators;
+import io.minitable.engine.RowBatches;
+import io.minitable.protocol.RowBatch;
+import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.evaluate.Rows;
+import io.minitable.sql.fetch.EngineValues;
+import io.minitable.sql.fetch.Feed;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feeds of one run, and the chunks of them that it holds on the heap. Their size is counted in <em>cells</em>: one for
+ * each value, and more for long ones.
+ */
+final class Inputs implements AutoCloseable {
+    private static final int BYTES_IN_A_CELL = 32;
+
+    /** The heap that is set aside for a cell and for all that is computed from it. */
+    private static final int HEAP_BYTES_FOR_A_CELL = 256;
+
+    /** A run may always hold this many. */
+    private static final int FREE_CELLS = 20_000;
+
+    /** A larger run is quicker in the engine, which has threads. */
+    private static final int MAX_CELLS = 3_000_000;
+
+    /** The cells that all runs may hold beyond their free ones: a quarter of the heap. */
+    private static final Semaphore HEAP =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 4 / HEAP_BYTES_FOR_A_CELL, 0, 1 << 30));
+
+    private final Map<String, Input> inputs = new LinkedHashMap<>();
+    private long heldCells;
+    private long heldRows;
+    private int reservedCells;
+
+    private record Input(Queue<Feed.Chunk> held, Feed rest) {
+        Feed.@Nullable Chunk take() {
+            return held.isEmpty() ? rest.next() : held.remove();
+        }
+    }
+
+    void add(String name, Feed feed) {
+        inputs.put(name, new Input(new ArrayDeque<>(), feed));
+    }
+
+    long heldCells() {
+        return heldCells;
+    }
+
+    /** Reads the feeds to their ends, unless they are too large or the heap has no room. */
+    boolean holdAll() {
+        return holdUpTo(Long.MAX_VALUE);
+    }
+
+    private boolean holdUpTo(long maxRows) {
+        for (Input input : inputs.values()) {
+            while (true) {
+                if (heldRows > maxRows || !reserve()) {
+                    return false;
+                }
+                Feed.Chunk chunk = input.rest.next();
+                if (chunk == null) {
+                    break;
+                }
+                input.held.add(chunk);
+                heldRows += chunk.rowCount();
+                heldCells += cellsOf(chunk);
+            }
+        }
+        return true;
+    }
+
+    private boolean reserve() {
+        int lacking = Math.clamp(heldCells - FREE_CELLS - reservedCells, 0, MAX_CELLS);
+        if (heldCells > MAX_CELLS || !HEAP.tryAcquire(lacking)) {
+            return false;
+        }
+        reservedCells += lacking;
+        return true;
+    }
+
+    private static long cellsOf(Feed.Chunk chunk) {
+        return switch (chunk) {
+            case Feed.Chunk.Encoded(RowBatch batch) ->
+                (long) batch.getRowCount() * Math.max(1, batch.getTypesCount())
+                        + batch.getSerializedSize() / BYTES_IN_A_CELL;
+            case Feed.Chunk.Decoded(List<SqlType> types, var rows) ->
+                (long) rows.size() * Math.max(1, types.size())
+                        + rows.stream().mapToLong(Rows::bytesOf).sum() / BYTES_IN_A_CELL;
+        };
+    }
+
+    /** The row, if there is one feed and it has one. */
+    Optional<RowBatch> loneRow() {
+        if (inputs.size() != 1 || !holdUpTo(1)) {
+            return Optional.empty();
+        }
+        return inputs.values().iterator().next().held.stream()
+                .filter(chunk -> chunk.rowCount() > 0)
+                .findAny()
+                .map(Inputs::encoded);
+    }
+
+    /** The rows that are held of a read, which can be asked for again. */
+    Rows replay(String name) {
+        return rowsOf(Objects.requireNonNull(inputs.get(name)).held.iterator());
+    }
+
+    /** The rows of a read, once. */
+    Rows stream(String name) {
+        return rowsOf(chunksOf(Objects.requireNonNull(inputs.get(name))).iterator());
+    }
+
+    private static Stream<Feed.Chunk> chunksOf(Input input) {
+        return Stream.generate(input::take).takeWhile(Objects::nonNull);
+    }
+
+    private static Rows rowsOf(Iterator<Feed.Chunk> chunks) {
+        return Rows.of(Iterators.concat(
+                Iterators.transform(chunks, chunk -> chunk.rows().iterator())));
+    }
+
+    /** Hands over every chunk of every read. */
+    void drainTo(BiConsumer<String, RowBatch> loader) {
+        inputs.forEach((name, input) -> chunksOf(input).forEach(chunk -> loader.accept(name, encoded(chunk))));
+        release();
+    }
+
+    private static RowBatch encoded(Feed.Chunk chunk) {
+        return switch (chunk) {
+            case Feed.Chunk.Encoded(RowBatch batch) -> batch;
+            case Feed.Chunk.Decoded(List<SqlType> types, var rows) ->
+                RowBatches.of(
+                        types.stream().map(DuckDbSql::type).toList(),
+                        rows.stream().map(row -> toEngine(row, types)).toList());
+        };
+    }
+
+    private static @Nullable Object[] toEngine(@Nullable Object[] row, List<SqlType> types) {
+        @Nullable Object[] converted = new Object[row.length];
+        for (int i = 0; i < row.length; i++) {
+            converted[i] = EngineValues.toEngine(row[i], types.get(i));
+        }
+        return converted;
+    }
+
+    private void release() {
+        HEAP.release(reservedCells);
+        reservedCells = 0;
+    }
+
+    @Override
+    public void close() {
+        release();
+        inputs.values().forEach(input -> input.rest.close());
+        inputs.clear();
+    }
+}
