@@ -31,10 +31,12 @@ public final class VectorScans {
     private static final String FUNCTION = "minitable_vectors";
 
     private final Map<Long, Run> bySession = new ConcurrentHashMap<>();
+    private final KeptPlans plans;
     private final long maxResultBytes;
 
     /** Defines the function, which an engine can have only once. */
     public VectorScans(Engine engine, long maxResultBytes) {
+        this.plans = engine.plans();
         this.maxResultBytes = maxResultBytes;
         engine.defineTableFunction(FUNCTION, new Function());
     }
@@ -53,6 +55,10 @@ public final class VectorScans {
 
     private static int widthOfDecimal(int digits) {
         return digits <= 4 ? 2 : digits <= 9 ? 4 : digits <= 18 ? 8 : 16;
+    }
+
+    public KeptPlans plans() {
+        return plans;
     }
 
     public Run open(VectorExpression expression) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ServedSession {
     private final Engine engine;
     private final RowScans scans;
-    private final VectorScans vectors;
+    private final Supplier<VectorScans> vectors;
     private final Executor turns;
     private final List<Long> openScans = new ArrayList<>();
     private @Nullable EngineSession session;
@@ -35,7 +35,7 @@ final class ServedSession {
     private @Nullable ResultCursor cursor;
     private boolean isClosed;
 
-    ServedSession(Engine engine, RowScans scans, VectorScans vectors, Executor turns) {
+    ServedSession(Engine engine, RowScans scans, Supplier<VectorScans> vectors, Executor turns) {
         this.engine = engine;
         this.scans = scans;
         this.vectors = vectors;
@@ -49,15 +49,15 @@ final class ServedSession {
 
     WorkerPage answer(ToWorker.Call call, Function<FromWorker.Pull, Iterator<RowBatch>> puller) {
         if (call.hasLoneRow()) {
-            try (KeptPlans.Loan plan = borrow(call.getSql())) {
+            try (KeptPlans.Loan plan = borrow(engine.plans(), call.getSql())) {
                 RowBatch rows = plan.run(LoneRow.of(call.getLoneRow()).orElseThrow());
                 return WorkerPage.newBuilder().setRows(rows).build();
             }
         }
         if (call.hasExpression()) {
             // A plan that has failed is closed first, since it may still be reading the inputs.
-            try (VectorScans.Run run = vectors.open(call.getExpression());
-                    KeptPlans.Loan plan = borrow(run.plan())) {
+            try (VectorScans.Run run = vectors.get().open(call.getExpression());
+                    KeptPlans.Loan plan = borrow(vectors.get().plans(), run.plan())) {
                 return WorkerPage.newBuilder().setVector(plan.run(run)).build();
             }
         }
@@ -99,9 +99,9 @@ final class ServedSession {
         return session;
     }
 
-    private synchronized KeptPlans.Loan borrow(String sql) {
+    private synchronized KeptPlans.Loan borrow(KeptPlans plans, String sql) {
         requireOpen();
-        loan = engine.plans().borrow(sql);
+        loan = plans.borrow(sql);
         return loan;
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.engine.worker;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -28,10 +29,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** The worker process. It serves its standard input, and ends when that does, as it must when the node ends in any way. */
 public final class WorkerMain {
@@ -44,7 +47,8 @@ public final class WorkerMain {
     private final Pipe<ToWorker> node;
     private final Engine engine;
     private final RowScans scans;
-    private final VectorScans vectors;
+    private final Supplier<VectorScans> vectors;
+    private final List<Engine> engines = new CopyOnWriteArrayList<>();
     private final long maxPageBytes;
     private final MemoryCap cap;
     private final ThreadPoolExecutor threads;
@@ -53,12 +57,15 @@ public final class WorkerMain {
     private final AtomicLong lastReader = new AtomicLong();
     private int stacks;
 
-    private WorkerMain(Pipe<ToWorker> node, Engine engine, long memoryBytes) throws IOException {
+    private WorkerMain(Pipe<ToWorker> node, Path folder, long memoryBytes, int queryThreads, List<String> setups)
+            throws IOException {
         this.node = node;
-        this.engine = engine;
+        this.engine = open(folder, memoryBytes, queryThreads, setups);
         this.scans = new RowScans(engine);
         this.maxPageBytes = maxPageBytes(memoryBytes);
-        this.vectors = new VectorScans(engine, maxPageBytes);
+        // In an engine with threads of its own, a short call costs five times as much, in waking and waiting for them.
+        this.vectors = Suppliers.memoize(
+                () -> new VectorScans(open(folder.resolve("vectors"), memoryBytes, 1, setups), maxPageBytes));
         this.threads = new ThreadPoolExecutor(
                 0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), this::newThread);
         this.cap = new MemoryCap(2 * memoryBytes + SLACK_BYTES);
@@ -71,21 +78,36 @@ public final class WorkerMain {
         System.setOut(System.err);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         try {
-            long memoryBytes = Long.parseLong(arguments[1]);
-            Engine engine = Engine.open(Path.of(arguments[0]), memoryBytes, Integer.parseInt(arguments[2]));
-            for (String setup : List.of(arguments).subList(3, arguments.length)) {
+            List<String> setups = List.of(arguments).subList(3, arguments.length);
+            new WorkerMain(
+                            node,
+                            Path.of(arguments[0]),
+                            Long.parseLong(arguments[1]),
+                            Integer.parseInt(arguments[2]),
+                            setups)
+                    .serve();
+        } catch (EOFException nodeIsGone) {
+            Runtime.getRuntime().halt(0);
+        } catch (IOException failure) {
+            halt(failure);
+        }
+    }
+
+    private Engine open(Path folder, long memoryBytes, int queryThreads, List<String> setups) {
+        Engine opened = Engine.open(folder, memoryBytes, queryThreads);
+        try {
+            for (String setup : setups) {
                 Class.forName(setup)
                         .asSubclass(EngineSetup.class)
                         .getConstructor()
                         .newInstance()
-                        .defineIn(engine);
+                        .defineIn(opened);
             }
-            new WorkerMain(node, engine, memoryBytes).serve();
-        } catch (EOFException nodeIsGone) {
-            Runtime.getRuntime().halt(0);
-        } catch (IOException | ReflectiveOperationException failure) {
+        } catch (ReflectiveOperationException failure) {
             halt(failure);
         }
+        engines.add(opened);
+        return opened;
     }
 
     private static void halt(Throwable failure) {
@@ -141,7 +163,7 @@ public final class WorkerMain {
         } catch (RuntimeException thrown) {
             MinitableException error = MinitableException.from(thrown);
             if (error.is(SqlState.INTERNAL_ERROR)) {
-                requireWorkingEngine();
+                engines.forEach(WorkerMain::requireWorking);
             }
             var failure = Failure.newBuilder().setSqlState(error.state().code()).setMessage(error.getMessage());
             Optional.ofNullable(error.hint()).ifPresent(failure::setHint);
@@ -150,7 +172,7 @@ public final class WorkerMain {
     }
 
     /** After some internal errors DuckDB refuses every statement. */
-    private void requireWorkingEngine() {
+    private static void requireWorking(Engine engine) {
         try (EngineSession session = engine.session()) {
             session.queryAll("SELECT 1");
         } catch (MinitableException failure) {

@@ -5,6 +5,7 @@ import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.IntegerColumn;
+import io.minitable.sample.block.Nulls;
 import io.minitable.sql.type.SqlType;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Optional;
@@ -69,8 +70,8 @@ record Axis(Scale scale, long first, long last) {
         for (int from = 0; from < selection.count; from += words.length) {
             int count = Math.min(words.length, selection.count - from);
             Words.read(column, selection.rows, from, count, words);
-            for (int i = 0; column.nulls().any() && i < count; i++) {
-                words[i] = column.nulls().get(selection.rows[from + i]) ? beforeFirst : words[i];
+            if (column.nulls().any()) {
+                replaceNulls(column.nulls(), selection.rows, from, count, beforeFirst, words);
             }
             long origin = beforeFirst;
             if (scale.grain > 1) {
@@ -82,6 +83,12 @@ record Axis(Scale scale, long first, long last) {
             for (int i = 0; i < count; i++) {
                 index[from + i] += stride * Math.max(0, Math.min((int) (words[i] - origin), lastSlot));
             }
+        }
+    }
+
+    private static void replaceNulls(Nulls nulls, int[] rows, int from, int count, long replacement, long[] words) {
+        for (int i = 0; i < count; i++) {
+            words[i] ^= (words[i] ^ replacement) & -Words.nullBit(nulls, rows[from + i]);
         }
     }
 

@@ -55,11 +55,19 @@ final class BlockResult implements DerivedCache.Entry {
      */
     Computed get(List<BlockColumn> inputs, long[] wanted, Evaluator evaluator, Runnable extended) {
         Known found = known;
-        if (found == null || missing(found, wanted).length > 0) {
+        if (found == null || lacksAny(found, wanted)) {
             found = extend(inputs, wanted, evaluator);
             extended.run();
         }
         return Failures.at(found.column, found.failures, wanted);
+    }
+
+    private static boolean lacksAny(Known found, long[] wanted) {
+        long lacking = 0;
+        for (int word = 0; word < wanted.length; word++) {
+            lacking |= wanted[word] & ~found.rows[word];
+        }
+        return lacking != 0;
     }
 
     private static int[] missing(@Nullable Known found, long[] wanted) {

@@ -46,6 +46,21 @@ final class ColumnWriter {
         return min;
     }
 
+    /** Makes the rows from position {@code from} NULL where their flag is 1, and mends their words. */
+    void setNulls(int[] rows, int from, int count, byte[] flags, long[] words) {
+        for (int i = 0; i < count; i++) {
+            words[i] ^= (words[i] ^ min) & -flags[i];
+        }
+        for (int i = 0; i < count; ) {
+            int word = rows[from + i] >>> 6;
+            long bits = 0;
+            for (; i < count && rows[from + i] >>> 6 == word; i++) {
+                bits |= (long) flags[i] << rows[from + i];
+            }
+            nulls[word] |= bits;
+        }
+    }
+
     /** Writes the first {@code count} words at the rows from position {@code from}. */
     void write(int[] rows, int from, int count, long[] words) {
         Words.write(memory, width, min, rows, from, count, words);

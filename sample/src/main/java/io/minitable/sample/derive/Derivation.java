@@ -9,12 +9,11 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** An expression that is ready for the engine, with the one dictionary of its strings. Any thread may use it. */
 final class Derivation implements DerivedCache.Entry {
-    private static final int BYTES_AN_ENTRY = 48;
-
     /** The tree of an expression takes several times the memory of its SQL. */
     private static final int BYTES_A_CHARACTER = 16;
 
@@ -29,6 +28,7 @@ final class Derivation implements DerivedCache.Entry {
     final List<Grain> grains;
     final Carrier result;
     final String sql;
+    final Optional<LikePattern> like;
     final Dictionary strings = new Dictionary(Memory.COLLECTED);
 
     Derivation(Scalar expression) {
@@ -41,6 +41,7 @@ final class Derivation implements DerivedCache.Entry {
         this.grains =
                 variables.stream().map(input -> Grain.of(expression, input)).toList();
         this.result = Carrier.of(expression.type());
+        this.like = LikePattern.of(expression);
         this.sql = result.packed(DuckDbSql.scalar(expression, variable -> {
             int position = variables.indexOf(variable);
             return inputs.get(position).unpacked("p" + position);
@@ -49,8 +50,6 @@ final class Derivation implements DerivedCache.Entry {
 
     @Override
     public long sizeBytes() {
-        return (long) BYTES_A_CHARACTER * sql.length()
-                + (long) BYTES_AN_ENTRY * strings.size()
-                + strings.valueBytes() * 3L / 2;
+        return (long) BYTES_A_CHARACTER * sql.length() + DerivedCache.sizeOf(strings);
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.sample.derive;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import io.minitable.sample.block.Dictionary;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -31,6 +32,11 @@ final class DerivedCache {
                 .build();
     }
 
+    /** With its hash table, and its room to grow. */
+    static long sizeOf(Dictionary dictionary) {
+        return 48L * dictionary.size() + dictionary.valueBytes() * 3L / 2;
+    }
+
     /** The entry of a key, which is made once if there is none. Each class of key has one class of entry. */
     <E extends Entry> E get(Object key, Class<E> kind, Supplier<E> maker) {
         return kind.cast(entries.get(key, _ -> maker.get()));
@@ -39,10 +45,6 @@ final class DerivedCache {
     /** Weighs an entry again, if it is still there. */
     void resized(Object key, Entry entry) {
         entries.asMap().replace(key, entry, entry);
-    }
-
-    void remove(Object key, Entry entry) {
-        entries.asMap().remove(key, entry);
     }
 
     /** A running query holds on to its entries even if they are evicted, so each is bounded too. */

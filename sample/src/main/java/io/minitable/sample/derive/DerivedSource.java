@@ -4,7 +4,10 @@ import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.scan.Computed;
 import io.minitable.sample.scan.Source;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 
 /** Rows whose expressions are computed from their variables. */
 abstract class DerivedSource implements Source {
@@ -26,9 +29,19 @@ abstract class DerivedSource implements Source {
 
     @Override
     public Computed column(Scalar expression, long[] rows) {
-        return expression instanceof Variable variable
-                ? Computed.of(variable(variable, rows))
-                : deriver.compute(expression, this, rows);
+        return switch (expression) {
+            case Variable variable -> Computed.of(variable(variable, rows));
+            case Cast cast when keepsValues(cast.value().type(), cast.type()) -> column(cast.value(), rows);
+            default -> deriver.compute(expression, this, rows);
+        };
+    }
+
+    /** The keys of a join are cast to one type. */
+    private static boolean keepsValues(SqlType from, SqlType to) {
+        return (from.isInteger()
+                        && to.isInteger()
+                        && from.kind().lengthBytes() <= to.kind().lengthBytes())
+                || (from.is(PgType.VARCHAR) && to.is(PgType.TEXT));
     }
 
     @Override

@@ -9,7 +9,9 @@ import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.EngineVector;
 import io.minitable.protocol.VectorExpression;
 import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.block.Nulls;
 import io.minitable.sample.scan.Unsupported;
 import java.time.Duration;
 import java.util.List;
@@ -76,6 +78,7 @@ final class Evaluator {
 
     private final class Job {
         private final Derivation derivation;
+        private final List<BlockColumn> columns;
         private final List<InputVector> inputs;
         private final int[] rows;
         private final boolean findsFailures;
@@ -83,6 +86,7 @@ final class Evaluator {
 
         Job(Derivation derivation, List<BlockColumn> columns, int[] rows, Dictionary strings, boolean findsFailures) {
             this.derivation = derivation;
+            this.columns = columns;
             this.rows = rows;
             this.findsFailures = findsFailures;
             this.outcomes = new Outcomes(rows.length, derivation.result, strings);
@@ -94,6 +98,10 @@ final class Evaluator {
 
         /** Returns whether every position in the range got its outcome. */
         boolean run(int from, int to) {
+            if (derivation.like.isPresent()) {
+                match(derivation.like.get());
+                return true;
+            }
             for (int start = from; start < to; ) {
                 int end = gather(start, Math.min(to, start + MAX_CALL_ROWS));
                 try {
@@ -111,6 +119,20 @@ final class Evaluator {
                 start = end;
             }
             return true;
+        }
+
+        private void match(LikePattern pattern) {
+            Nulls nulls = columns.getFirst().nulls();
+            BytesColumn.Reader cells = ((BytesColumn) columns.getFirst()).reader();
+            for (int i = 0; i < rows.length; i++) {
+                throwIfCancelled();
+                if (nulls.get(rows[i])) {
+                    outcomes.nulls.set(i);
+                } else {
+                    cells.seek(rows[i]);
+                    outcomes.words[i] = pattern.matches(cells.bytes(), cells.offset(), cells.length()) ? 1 : 0;
+                }
+            }
         }
 
         private int gather(int from, int to) {

@@ -157,15 +157,17 @@ final class LookupTable {
     private BlockColumn column(int[] index, Selection selection, boolean hasNulls, SegmentAllocator memory) {
         var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory);
         long[] batch = new long[Math.min(index.length, Words.BATCH)];
+        byte[] isNull = new byte[batch.length];
         for (int from = 0; from < index.length; from += batch.length) {
             int count = Math.min(batch.length, index.length - from);
             for (int i = 0; i < count; i++) {
                 batch[i] = words[index[from + i]];
             }
-            for (int i = 0; hasNulls && i < count; i++) {
-                if (states[index[from + i]] != VALUE) {
-                    batch[i] = column.nullAt(selection.rows[from + i]);
+            if (hasNulls) {
+                for (int i = 0; i < count; i++) {
+                    isNull[i] = (byte) (-states[index[from + i]] >>> 31);
                 }
+                column.setNulls(selection.rows, from, count, isNull, batch);
             }
             column.write(selection.rows, from, count, batch);
         }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** One query's deriver, which chooses for each block between a look-up table and a result of the block's own. */
 public final class QueryDeriver implements Deriver, QuerySession {
@@ -25,6 +26,8 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     /** So that an expression has one dictionary for the whole query, even if it is evicted meanwhile. */
     private final Map<Scalar, Derivation> derivations = new ConcurrentHashMap<>();
+
+    private final Map<Step, Object> steps = new ConcurrentHashMap<>();
 
     QueryDeriver(DerivedCache cache, Scratch.Pool scratch, Evaluator evaluator) {
         this.cache = cache;
@@ -39,20 +42,41 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     @Override
     public void apply(Step step, Source input, long[] rows, BiConsumer<Source, long[]> output) {
-        throw new Unsupported("an unnest or a join");
+        DerivedSource source = (DerivedSource) input;
+        BiConsumer<Source, long[]> unlessCancelled = (made, madeRows) -> {
+            evaluator.throwIfCancelled();
+            output.accept(made, madeRows);
+        };
+        switch (step) {
+            case Step.Unnest unnest ->
+                once(step, Unnesting.class, () -> new Unnesting(unnest, this, cache))
+                        .apply(source, rows, unlessCancelled);
+            default -> throw new Unsupported("a join");
+        }
+    }
+
+    /** A step is prepared for the first block that reaches it. */
+    private <T> T once(Step step, Class<T> kind, Supplier<T> maker) {
+        return kind.cast(steps.computeIfAbsent(step, _ -> maker.get()));
     }
 
     /** Computes an expression that is not a variable from a source's variables. */
     Computed compute(Scalar expression, DerivedSource source, long[] wanted) {
         evaluator.throwIfCancelled();
-        Derivation derivation = derivations.computeIfAbsent(expression, this::derivationOf);
+        Derivation derivation = derivationOf(expression);
         List<BlockColumn> inputs = new ArrayList<>();
         derivation.variables.forEach(variable -> inputs.add(source.variable(variable, wanted)));
+        return compute(derivation, inputs, source, wanted);
+    }
+
+    /** The inputs are the derivation's variables at the source's rows. */
+    Computed compute(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
         return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
     }
 
-    private Derivation derivationOf(Scalar expression) {
-        return cache.get(expression, Derivation.class, () -> new Derivation(expression));
+    Derivation derivationOf(Scalar expression) {
+        return derivations.computeIfAbsent(
+                expression, _ -> cache.get(expression, Derivation.class, () -> new Derivation(expression)));
     }
 
     private Optional<Computed> lookUp(

@@ -17,6 +17,10 @@ import java.util.stream.IntStream;
  */
 final class Scratch implements SegmentAllocator {
     private static final int MAX_IDLE_OF_A_SIZE = 64;
+
+    /** A step can make any number of sources from one block. */
+    private static final int MAX_TAKEN = 32;
+
     private static final long[] SIZES = IntStream.of(1, 2, 4, 8)
             .mapToLong(width -> WrappedColumns.sizeBytes(Block.MAX_ROWS, width))
             .toArray();
@@ -46,7 +50,7 @@ final class Scratch implements SegmentAllocator {
     @Override
     public MemorySegment allocate(long bytes, long alignment) {
         int sizeClass = classOf(bytes);
-        if (sizeClass == SIZES.length) {
+        if (sizeClass == SIZES.length || taken.size() == MAX_TAKEN) {
             return Arena.ofAuto().allocate(bytes, alignment);
         }
         MemorySegment idle = pool.idle.get(sizeClass).pollFirst();

@@ -6,6 +6,7 @@ import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
+import io.minitable.sample.block.Nulls;
 import io.minitable.sample.block.PlainColumn;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -26,6 +27,7 @@ final class Words {
     /** Puts the words of {@code count} of the rows, from position {@code from}, at the start of {@code out}. */
     static void read(BlockColumn column, int[] rows, int from, int count, long[] out) {
         switch (column) {
+            case IntegerColumn numbers when Selection.isAll(rows) -> numbers.read(from, count, out);
             case IntegerColumn numbers ->
                 read(numbers.values(), numbers.width(), numbers.base(), rows, from, count, out);
             case FloatColumn floats -> read(floats.values(), floats.width(), 0, rows, from, count, out);
@@ -34,56 +36,80 @@ final class Words {
         }
     }
 
-    private static void read(MemorySegment values, int width, long base, int[] rows, int from, int count, long[] out) {
+    private static void read(
+            MemorySegment values, int width, long base, int[] rows, int from, int count, long[] words) {
         switch (width) {
-            case 0 -> Arrays.fill(out, 0, count, base);
-            case 1 -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = base + Byte.toUnsignedLong(values.get(JAVA_BYTE, rows[from + i]));
-                }
-            }
-            case 2 -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = base + values.getAtIndex(CHAR, rows[from + i]);
-                }
-            }
-            case 4 -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = base + Integer.toUnsignedLong(values.getAtIndex(INT, rows[from + i]));
-                }
-            }
-            default -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = values.getAtIndex(LONG, rows[from + i]);
-                }
-            }
+            case 0 -> Arrays.fill(words, 0, count, base);
+            case 1 -> readBytes(values, base, rows, from, count, words);
+            case 2 -> readChars(values, base, rows, from, count, words);
+            case 4 -> readInts(values, base, rows, from, count, words);
+            default -> readLongs(values, rows, from, count, words);
         }
+    }
+
+    /** 1 if the row is NULL and 0 if not, for loops that would guess a branch wrongly. */
+    static long nullBit(Nulls nulls, int row) {
+        return nulls.word(row >>> 6) >>> row & 1;
     }
 
     /** The reverse of {@link #read}. */
     static void write(MemorySegment values, int width, long base, int[] rows, int from, int count, long[] words) {
         switch (width) {
-            case 1 -> {
-                for (int i = 0; i < count; i++) {
-                    values.set(JAVA_BYTE, rows[from + i], (byte) (words[i] - base));
-                }
-            }
-            case 2 -> {
-                for (int i = 0; i < count; i++) {
-                    values.setAtIndex(CHAR, rows[from + i], (char) (words[i] - base));
-                }
-            }
-            case 4 -> {
-                for (int i = 0; i < count; i++) {
-                    values.setAtIndex(INT, rows[from + i], (int) (words[i] - base));
-                }
-            }
-            case 8 -> {
-                for (int i = 0; i < count; i++) {
-                    values.setAtIndex(LONG, rows[from + i], words[i]);
-                }
-            }
-            default -> {}
+            case 0 -> {}
+            case 1 -> writeBytes(values, base, rows, from, count, words);
+            case 2 -> writeChars(values, base, rows, from, count, words);
+            case 4 -> writeInts(values, base, rows, from, count, words);
+            default -> writeLongs(values, rows, from, count, words);
+        }
+    }
+
+    // Each loop is a method, since the compiler does not inline the accessors in a branch that it has seldom seen.
+
+    private static void readBytes(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            words[i] = base + Byte.toUnsignedLong(values.getAtIndex(JAVA_BYTE, rows[from + i]));
+        }
+    }
+
+    private static void readChars(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            words[i] = base + values.getAtIndex(CHAR, rows[from + i]);
+        }
+    }
+
+    private static void readInts(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            words[i] = base + Integer.toUnsignedLong(values.getAtIndex(INT, rows[from + i]));
+        }
+    }
+
+    private static void readLongs(MemorySegment values, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            words[i] = values.getAtIndex(LONG, rows[from + i]);
+        }
+    }
+
+    private static void writeBytes(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            values.setAtIndex(JAVA_BYTE, rows[from + i], (byte) (words[i] - base));
+        }
+    }
+
+    private static void writeChars(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            values.setAtIndex(CHAR, rows[from + i], (char) (words[i] - base));
+        }
+    }
+
+    private static void writeInts(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            values.setAtIndex(INT, rows[from + i], (int) (words[i] - base));
+        }
+    }
+
+    private static void writeLongs(MemorySegment values, int[] rows, int from, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            values.setAtIndex(LONG, rows[from + i], words[i]);
         }
     }
 }

@@ -138,7 +138,7 @@ final class Twins implements AutoCloseable {
                 for (int row : Bitmaps.rows(rows)) {
                     byId.computeIfAbsent((Long) id.get(row), _ -> shown(values.get(row)));
                 }
-                ((DerivedSource) source).release();
+                source.release();
             }
         }
         return byId;

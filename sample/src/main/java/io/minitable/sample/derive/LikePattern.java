@@ -1,0 +1,110 @@
+package io.minitable.sample.derive;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A {@code LIKE} of a column whose only wildcard is {@code %}, matched on UTF-8 bytes. Sending the text to the engine
+ * would cost several times as much as the search, and each new word that is searched for would pay that again.
+ *
+ * <p>It takes {@code ILIKE}, and {@code LIKE} of {@code lower}, if the pattern is ASCII. Only two other characters have
+ * an ASCII letter as their lower case.
+ */
+final class LikePattern {
+    private static final String DOTTED_I = bytesOf("\u0130");
+    private static final String KELVIN = bytesOf("\u212A");
+
+    /** What lies before, between and after the wildcards, with a character for each byte. */
+    private final List<String> parts;
+
+    private final boolean lowersText;
+
+    private LikePattern(List<String> parts, boolean lowersText) {
+        this.parts = parts;
+        this.lowersText = lowersText;
+    }
+
+    static Optional<LikePattern> of(Scalar expression) {
+        if (!(expression instanceof Call(String name, List<Scalar> arguments, var _)
+                && (name.equals("~~") || name.equals("~~*"))
+                && arguments.getLast() instanceof Constant(String pattern, var _))) {
+            return Optional.empty();
+        }
+        Scalar text = arguments.getFirst();
+        boolean lowersText = name.equals("~~*");
+        if (text instanceof Call lower && lower.name().equals("lower")) {
+            text = lower.arguments().getFirst();
+            lowersText = true;
+        }
+        boolean lowers = lowersText;
+        return isColumn(text) && (!lowers || CharMatcher.ascii().matchesAllOf(pattern))
+                ? partsOf(bytesOf(name.equals("~~*") ? Ascii.toLowerCase(pattern) : pattern))
+                        .map(parts -> new LikePattern(parts, lowers))
+                : Optional.empty();
+    }
+
+    private static boolean isColumn(Scalar text) {
+        Scalar bare = text instanceof Cast cast && cast.type().is(PgType.TEXT) ? cast.value() : text;
+        return bare instanceof Variable
+                && (bare.type().is(PgType.TEXT) || bare.type().is(PgType.VARCHAR));
+    }
+
+    private static String bytesOf(String text) {
+        return new String(text.getBytes(UTF_8), ISO_8859_1);
+    }
+
+    private static Optional<List<String>> partsOf(String pattern) {
+        List<String> parts = new ArrayList<>();
+        var part = new StringBuilder();
+        for (int i = 0; i < pattern.length(); i++) {
+            char next = pattern.charAt(i);
+            if (next == '_' || (next == '\\' && i == pattern.length() - 1)) {
+                return Optional.empty();
+            } else if (next == '%') {
+                parts.add(part.toString());
+                part.setLength(0);
+            } else {
+                part.append(next == '\\' ? pattern.charAt(++i) : next);
+            }
+        }
+        parts.add(part.toString());
+        return Optional.of(parts);
+    }
+
+    boolean matches(byte[] source, int offset, int length) {
+        String text = lowersText ? lowered(source, offset, length) : new String(source, offset, length, ISO_8859_1);
+        if (parts.size() == 1) {
+            return text.equals(parts.getFirst());
+        }
+        int at = text.startsWith(parts.getFirst()) ? parts.getFirst().length() : -1;
+        for (int i = 1; at >= 0 && i < parts.size() - 1; i++) {
+            int found = text.indexOf(parts.get(i), at);
+            at = found < 0 ? -1 : found + parts.get(i).length();
+        }
+        return at >= 0 && text.length() - at >= parts.getLast().length() && text.endsWith(parts.getLast());
+    }
+
+    private static String lowered(byte[] source, int offset, int length) {
+        byte[] lower = new byte[length];
+        int all = 0;
+        for (int i = 0; i < length; i++) {
+            int each = source[offset + i];
+            all |= each;
+            lower[i] = (byte) (each | ((('A' - 1 - each) & (each - 'Z' - 1)) >> 31 & 0x20));
+        }
+        String text = new String(lower, ISO_8859_1);
+        return all >= 0 ? text : text.replace(DOTTED_I, "i").replace(KELVIN, "k");
+    }
+}
