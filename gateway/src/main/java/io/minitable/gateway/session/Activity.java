@@ -15,9 +15,15 @@ final class Activity implements OpenSessions.Work {
     /** More than one while a statement reads a cursor. */
     private final Deque<Cancellation> running = new ArrayDeque<>();
 
+    private final Runnable waker;
     private long deadlineNanos;
     private boolean hasDeadline;
     private volatile @Nullable MinitableException termination;
+
+    /** The waker ends the session's wait for its client. */
+    Activity(Runnable waker) {
+        this.waker = waker;
+    }
 
     /** Runs work that the cancellation can stop. A zero timeout is none. Nested work keeps the outer time limit. */
     <T extends @Nullable Object> T run(Cancellation cancellation, Duration timeout, Supplier<T> work) {
@@ -61,9 +67,10 @@ final class Activity implements OpenSessions.Work {
     }
 
     @Override
-    public synchronized void terminate(MinitableException reason) {
+    public void terminate(MinitableException reason) {
         termination = reason;
         cancel(reason);
+        waker.run();
     }
 
     @Override

@@ -61,12 +61,16 @@ final class Session {
                 : state.settings().idleTimeout();
         long startNanos = System.nanoTime();
         activity.requireAlive();
-        state.connection().whileWaiting(() -> {
-            activity.requireAlive();
-            if (!limit.isZero() && System.nanoTime() - startNanos > limit.toNanos()) {
-                throw new SqlState("25P03").error("terminating connection due to idle-in-transaction timeout");
-            }
-        });
+        if (limit.isZero()) {
+            state.connection().whenWoken(activity::requireAlive);
+        } else {
+            state.connection().whileWaiting(() -> {
+                activity.requireAlive();
+                if (System.nanoTime() - startNanos > limit.toNanos()) {
+                    throw new SqlState("25P03").error("terminating connection due to idle-in-transaction timeout");
+                }
+            });
+        }
         Frame frame = state.connection().next();
         state.connection().whileWaiting(activity::check);
         return frame;

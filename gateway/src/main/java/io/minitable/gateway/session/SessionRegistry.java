@@ -51,7 +51,7 @@ public final class SessionRegistry implements Sessions {
                             "sorry, too many clients already",
                             "This gateway takes " + maxSessions + "; see gateway.max_sessions.");
         }
-        Entry entry = new Entry(random.nextInt(), new Activity(), connection);
+        Entry entry = new Entry(random.nextInt(), new Activity(connection::wake), connection);
         int processId = register(entry);
         connection.onDisconnect(
                 () -> entry.activity().cancel(SqlState.CONNECTION_FAILURE.error("the client has gone")));

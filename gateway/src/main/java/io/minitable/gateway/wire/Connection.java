@@ -29,6 +29,7 @@ public final class Connection {
     private boolean stopping;
     private volatile boolean authenticated;
     private volatile Runnable whileWaiting = () -> {};
+    private volatile boolean polls = true;
 
     Connection(Channel channel, FrameDecoder decoder, MessageMemory memory) {
         this.channel = channel;
@@ -57,6 +58,13 @@ public final class Connection {
     /** Sets a check that runs now and then during a wait for the client, and may end it by throwing. */
     public void whileWaiting(Runnable check) {
         whileWaiting = check;
+        polls = true;
+    }
+
+    /** As {@link #whileWaiting}, for a check that can only fail after a {@link #wake}. An idle session then costs no CPU. */
+    public void whenWoken(Runnable check) {
+        whileWaiting = check;
+        polls = false;
     }
 
     public void onDisconnect(Runnable action) {
@@ -101,7 +109,7 @@ public final class Connection {
         notifyAll();
     }
 
-    synchronized void wake() {
+    public synchronized void wake() {
         notifyAll();
     }
 
@@ -125,7 +133,7 @@ public final class Connection {
         }
         whileWaiting.run();
         try {
-            wait(CHECK_EVERY_MILLIS);
+            wait(polls ? CHECK_EVERY_MILLIS : 0);
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new Disconnected();

@@ -15,6 +15,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 
 /** What a sample server's queries run on: the executor, the columns derived for it, and DuckDB's workers. */
 final class QueryEngines implements AutoCloseable {
@@ -28,8 +30,8 @@ final class QueryEngines implements AutoCloseable {
     private final ScanPool pool;
     private final ScanExecutor executor;
 
-    /** The folder is for scratch files. */
-    QueryEngines(Settings settings, MeterRegistry meters, Path folder) {
+    /** The folder is for scratch files. {@code background} makes so many threads that give way to others. */
+    QueryEngines(Settings settings, MeterRegistry meters, Path folder, IntFunction<Executor> background) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long memoryBytes = settings.bytes("sample.memory", Math.max(machineBytes / 6, 256L << 20));
@@ -46,7 +48,7 @@ final class QueryEngines implements AutoCloseable {
                 meters,
                 "sample");
         this.derivations = new Derivations(workers, heapBytes / 6, meters);
-        this.pool = new ScanPool(scanThreads);
+        this.pool = new ScanPool(scanThreads, background.apply(scanThreads));
         // A table that doubles takes thrice its size for a moment, which the count does not see.
         this.executor =
                 new ScanExecutor(pool, heapBytes / 5, settings.orZero().bytes("sample.reuse_memory", heapBytes / 6));

@@ -4,10 +4,12 @@ import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Rate;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.QueryHost;
+import io.minitable.engine.query.Requester;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sample.replica.ReadGate;
 import java.nio.file.Path;
@@ -29,7 +31,12 @@ public final class QueryService implements AutoCloseable {
     private QueryService(Environment environment, ReadGate gate, Path folder) {
         this.environment = environment;
         this.gate = gate;
-        this.engines = new QueryEngines(environment.settings(), environment.meters(), folder);
+        this.engines = new QueryEngines(environment.settings(), environment.meters(), folder, threads -> {
+            Worker worker = environment.newBackgroundWorker("sample-long-scan", threads);
+            return task -> {
+                var _ = worker.run(task::run);
+            };
+        });
         this.host = new QueryHost<>(
                 environment, "sample", QueryMethods.SAMPLE_PAGING, engines.threads() + SPARE_SLOTS, engines::session);
         this.refreshes = answeredBy("refresh");
@@ -57,7 +64,7 @@ public final class QueryService implements AutoCloseable {
     }
 
     private CompletableFuture<QueryPage> query(SampleQueryRequest request) {
-        return host.start(request.getQueryId(), request.getTimeoutMillis(), () -> admit(request))
+        return host.start(request.getQueryId(), Requester.of(request), request.getTimeoutMillis(), () -> admit(request))
                 .whenComplete((page, failure) -> {
                     if (failure == null) {
                         (page.getRefreshed() ? refreshes : scans).increment();

@@ -3,6 +3,7 @@ package io.minitable.sample.query;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.PageSource;
+import io.minitable.engine.query.Requester;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.SampleQueryRequest;
@@ -77,7 +78,7 @@ final class ShardQuery implements PageSource<ShardSession> {
     }
 
     private QueryPage firstPage(ShardSession session, Fragment fragment, ShardView rows) {
-        execution = engines.executor().open(rows, session.deriver(), session::throwIfCancelled);
+        execution = engines.executor().open(rows, session.deriver(), Requester.of(request), session::throwIfCancelled);
         try {
             results = engines.reuses() && !request.getNoReuse()
                     ? execution.runWithReuse(

@@ -1,5 +1,6 @@
 package io.minitable.sample.scan;
 
+import io.minitable.engine.query.Requester;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.Slice;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** The parallel passes of one query over blocks, within its share of memory. */
 final class Scan {
     private final ScanPool pool;
+    private final Requester requester;
     private final Deriver deriver;
     private final MemoryBudget.Account memory;
     private final Runnable checkpoint;
 
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
-    Scan(ScanPool pool, Deriver deriver, MemoryBudget.Account memory, Runnable checkpoint) {
+    Scan(ScanPool pool, Requester requester, Deriver deriver, MemoryBudget.Account memory, Runnable checkpoint) {
         this.pool = pool;
+        this.requester = requester;
         this.deriver = deriver;
         this.memory = memory;
         this.checkpoint = checkpoint;
@@ -104,7 +107,7 @@ final class Scan {
             var compiler = new Compiler(true);
             return worker(compiler, fragment.filter(), fragment.steps(), sinks.make(compiler, rows));
         };
-        List<Worker<S>> all = new ArrayList<>(pool.run(units, workers.get(), workers));
+        List<Worker<S>> all = new ArrayList<>(pool.run(requester, units, workers.get(), workers));
         all.sort(Comparator.comparingLong(Worker::sizeBytes));
         Worker<S> largest = all.removeLast();
         while (!all.isEmpty()) {

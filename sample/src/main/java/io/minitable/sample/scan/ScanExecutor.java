@@ -2,6 +2,7 @@ package io.minitable.sample.scan;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.engine.query.Requester;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.ShardView;
 import io.minitable.sample.block.Slice;
@@ -45,8 +46,8 @@ public final class ScanExecutor {
     }
 
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
-    public Query open(ShardView view, Deriver deriver, Runnable checkpoint) {
-        return new Query(view, deriver, checkpoint);
+    public Query open(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
+        return new Query(view, deriver, requester, checkpoint);
     }
 
     /** One query. It holds its memory until it is closed. */
@@ -56,10 +57,10 @@ public final class ScanExecutor {
         private final MemoryBudget.Account account = memory.new Account();
         private final Scan scan;
 
-        private Query(ShardView view, Deriver deriver, Runnable checkpoint) {
+        private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
             this.checkpoint = checkpoint;
-            this.scan = new Scan(pool, deriver, account, checkpoint);
+            this.scan = new Scan(pool, requester, deriver, account, checkpoint);
         }
 
         /**

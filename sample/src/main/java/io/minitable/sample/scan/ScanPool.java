@@ -1,9 +1,12 @@
 package io.minitable.sample.scan;
 
 import com.google.common.base.Throwables;
+import io.minitable.core.SqlState;
+import io.minitable.engine.query.Requester;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that help queries through their blocks. A query's own thread starts alone, and calls for helpers when what is
- * left will take long enough to repay them, as each has state to merge. After each turn a helper goes to the back of the queue.
+ * left will take long enough to repay them, as each has state to merge. Helpers work in brief turns, which
+ * {@link CpuShares} gives out. The thread of a long query hands its own work to them too.
  */
 public final class ScanPool implements AutoCloseable {
     private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
@@ -23,16 +27,19 @@ public final class ScanPool implements AutoCloseable {
 
     private final int threads;
     private final ExecutorService helpers;
+    private final CpuShares shares;
 
-    public ScanPool(int threads) {
-        this(threads, Duration.ofMillis(4));
+    /** The background has as many threads again, of a lower priority, for long queries. */
+    public ScanPool(int threads, Executor background) {
+        this(threads, background, Duration.ofMillis(4));
     }
 
-    ScanPool(int threads, Duration leastShare) {
+    ScanPool(int threads, Executor background, Duration leastShare) {
         this.helperNanos = leastShare.toNanos();
         this.threads = threads;
         this.helpers = Executors.newFixedThreadPool(
                 threads, Thread.ofPlatform().name("sample-scan-", 0).daemon().factory());
+        this.shares = new CpuShares(helpers, background, System::nanoTime);
     }
 
     /**
@@ -42,8 +49,8 @@ public final class ScanPool implements AutoCloseable {
      * @param first the worker of the calling thread
      * @param more makes a helper's worker
      */
-    <U, W extends Consumer<U>> List<W> run(List<U> units, W first, Supplier<W> more) {
-        return new Job<>(units, more).run(first);
+    <U, W extends Consumer<U>> List<W> run(Requester requester, List<U> units, W first, Supplier<W> more) {
+        return new Job<>(shares.new Share(requester), units, more).run(first);
     }
 
     @Override
@@ -52,6 +59,7 @@ public final class ScanPool implements AutoCloseable {
     }
 
     private final class Job<U, W extends Consumer<U>> {
+        private final CpuShares.Share share;
         private final List<U> units;
         private final Supplier<W> more;
         private final AtomicInteger next = new AtomicInteger();
@@ -59,7 +67,8 @@ public final class ScanPool implements AutoCloseable {
         private int busyHelpers;
         private @Nullable Throwable failure;
 
-        Job(List<U> units, Supplier<W> more) {
+        Job(CpuShares.Share share, List<U> units, Supplier<W> more) {
+            this.share = share;
             this.units = units;
             this.more = more;
         }
@@ -72,7 +81,12 @@ public final class ScanPool implements AutoCloseable {
                 int left = units.size() - next.get();
                 long leftNanos = (System.nanoTime() - startNanos) / done * left;
                 for (; called < Math.min(Math.min(threads, left) - 1, leftNanos / helperNanos); called++) {
-                    helpers.execute(() -> help(null));
+                    share.execute(() -> help(null));
+                }
+                if (leftNanos > helperNanos && share.isLong()) {
+
+                    share.execute(() -> help(first));
+                    break;
                 }
             }
             awaitHelpers();
@@ -86,7 +100,9 @@ public final class ScanPool implements AutoCloseable {
             int unit = next.getAndIncrement();
             try {
                 if (unit < units.size()) {
+                    long startNanos = System.nanoTime();
                     worker.accept(units.get(unit));
+                    share.charge(System.nanoTime() - startNanos);
                     return true;
                 }
             } catch (RuntimeException | Error thrown) {
@@ -104,7 +120,7 @@ public final class ScanPool implements AutoCloseable {
                 long startNanos = System.nanoTime();
                 while (step(worker)) {
                     if (System.nanoTime() - startNanos > TURN_NANOS) {
-                        helpers.execute(() -> help(worker));
+                        share.execute(() -> help(worker));
                         return;
                     }
                 }
@@ -136,14 +152,15 @@ public final class ScanPool implements AutoCloseable {
             notifyAll();
         }
 
-        /** An interrupt cannot end the wait: helpers are reading a view that the caller is about to close. */
+        /** An interrupt stops the job, but cannot end the wait: helpers are reading a view that the caller is about to close. */
         private synchronized void awaitHelpers() {
             boolean interrupted = false;
-            while (busyHelpers > 0) {
+            while (busyHelpers > 0 || next.get() < units.size()) {
                 try {
                     wait();
                 } catch (InterruptedException e) {
                     interrupted = true;
+                    fail(SqlState.UNAVAILABLE.error("the node is stopping"));
                 }
             }
             if (interrupted) {

@@ -67,7 +67,8 @@ final class TestReplica implements AutoCloseable {
         this.source = source;
         process = world.start("sample", Settings.defaults());
         storage = new ColumnStorage(process, folder);
-        engines = new QueryEngines(process.settings(), process.meters(), folder.resolve("workers"));
+        engines = new QueryEngines(
+                process.settings(), process.meters(), folder.resolve("workers"), _ -> Thread::startVirtualThread);
         modelEngine = Engine.open(folder.resolve("model"), 256 << 20, 1);
         shard = storage.open(SHARD_ID, source.schema());
         IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));

@@ -6,6 +6,7 @@ import io.minitable.core.Column;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.RowBatches;
+import io.minitable.engine.query.Requester;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.ShardView;
 import io.minitable.sample.block.TestShard;
@@ -58,7 +59,7 @@ final class Twin implements AutoCloseable {
 
     private final Engine engine;
     private final EngineSession session;
-    private final ScanPool pool = new ScanPool(4, Duration.ofNanos(1));
+    private final ScanPool pool = new ScanPool(4, Thread::startVirtualThread, Duration.ofNanos(1));
     private final ScanExecutor executor = new ScanExecutor(pool, 1 << 30, 1 << 30);
     private ShardView view;
     private boolean reused;
@@ -97,7 +98,7 @@ final class Twin implements AutoCloseable {
     }
 
     List<List<Object>> actual(Fragment fragment, boolean reuse) {
-        try (ScanExecutor.Query query = executor.open(view, NO_DERIVER, () -> {})) {
+        try (ScanExecutor.Query query = executor.open(view, NO_DERIVER, Requester.UNKNOWN, () -> {})) {
             Results results = reuse ? query.runWithReuse(fragment, 0) : query.run(fragment);
             reused = results.reused();
             List<Object[]> rows = new ArrayList<>();

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class FanOut implements Feed {
     private final Deque<CompletableFuture<Feed>> started = new ArrayDeque<>();
     private final Cancellation statement;
     private final Cancellation parts = new Cancellation();
+    private final Executor threads;
     private final int maxWidth;
     private int width;
     private int part = -1;
@@ -26,6 +28,17 @@ final class FanOut implements Feed {
 
     /** Starts {@code width} parts at once, and doubles that with each one that is used up, as far as {@code maxWidth}. */
     FanOut(List<Function<Cancellation, Feed>> parts, int width, int maxWidth, Cancellation statement) {
+        this(parts, width, maxWidth, statement, Thread::startVirtualThread);
+    }
+
+    /** As above, with the threads on which the parts are fetched. */
+    FanOut(
+            List<Function<Cancellation, Feed>> parts,
+            int width,
+            int maxWidth,
+            Cancellation statement,
+            Executor threads) {
+        this.threads = threads;
         this.waiting = parts.iterator();
         this.width = width;
         this.maxWidth = maxWidth;
@@ -36,8 +49,7 @@ final class FanOut implements Feed {
     private void startMore() {
         while (started.size() < width && waiting.hasNext()) {
             Function<Cancellation, Feed> part = waiting.next();
-            CompletableFuture<Feed> fetched =
-                    CompletableFuture.supplyAsync(() -> part.apply(parts), Thread::startVirtualThread);
+            CompletableFuture<Feed> fetched = CompletableFuture.supplyAsync(() -> part.apply(parts), threads);
             started.add(fetched.whenComplete((_, failure) -> {
                 if (failure != null) {
                     parts.cancel(MinitableException.from(failure));

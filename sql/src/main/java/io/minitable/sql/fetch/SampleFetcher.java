@@ -26,7 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -83,22 +86,52 @@ public final class SampleFetcher {
         List<SampleView.Part> parts = SampleView.parts(
                 view.reading().catalog(), read.table().id(), read.ranges().getFirst());
         PartialQuery query = Fragments.encode(read.fragment());
-        if (parts.size() == 1) {
-            return new ShardRead(read, query, view, parts.getFirst(), 0, cancellation).run();
+        List<ShardRead> reads = IntStream.range(0, parts.size())
+                .mapToObj(i -> new ShardRead(read, query, view, parts.get(i), i))
+                .toList();
+        if (reads.size() == 1) {
+            return reads.getFirst().run(cancellation);
         }
         var shards = new FanOut(
-                IntStream.range(0, parts.size())
-                        .<Function<Cancellation, Feed>>mapToObj(
-                                i -> stop -> new ShardRead(read, query, view, parts.get(i), i, stop).run())
+                reads.stream()
+                        .<Function<Cancellation, Feed>>map(shard -> shard::run)
                         .toList(),
-                parts.size(),
-                parts.size(),
-                cancellation);
+                reads.size(),
+                reads.size(),
+                cancellation,
+                areAnsweredAtOnce(reads, cancellation) ? Runnable::run : Thread::startVirtualThread);
         try {
             shards.awaitStarted();
             return shards;
         } catch (RuntimeException failure) {
             shards.close();
+            throw failure;
+        }
+    }
+
+    /**
+     * Asks a replica of each shard, and waits a moment. Mostly each then has answered in one page, and needs no thread to
+     * watch over it.
+     */
+    private static boolean areAnsweredAtOnce(List<ShardRead> reads, Cancellation cancellation) {
+        var isWhole = new CompletableFuture<Boolean>();
+        var unanswered = new AtomicInteger(reads.size());
+        try {
+            for (ShardRead read : reads) {
+                if (read.untried.isEmpty()) {
+                    return false;
+                }
+                var _ = read.askNext().page().whenComplete((page, failure) -> {
+                    if (failure != null || page.getMore() || !read.isAnsweredBy(page)) {
+                        isWhole.complete(false);
+                    } else if (unanswered.decrementAndGet() == 0) {
+                        isWhole.complete(true);
+                    }
+                });
+            }
+            return cancellation.await(isWhole.completeOnTimeout(false, CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+        } catch (RuntimeException failure) {
+            reads.forEach(read -> read.running.forEach(RemoteQuery::close));
             throw failure;
         }
     }
@@ -109,23 +142,17 @@ public final class SampleFetcher {
         private final PartialQuery query;
         private final SampleView view;
         private final SampleView.Part part;
-        private final Cancellation cancellation;
+
         private final Deque<NodeRef> untried;
         private final List<RemoteQuery> running = new ArrayList<>();
         private final List<MinitableException> failures = new ArrayList<>();
 
-        ShardRead(
-                Read.Partial read,
-                PartialQuery query,
-                SampleView view,
-                SampleView.Part part,
-                int partNumber,
-                Cancellation cancellation) {
+        ShardRead(Read.Partial read, PartialQuery query, SampleView view, SampleView.Part part, int partNumber) {
             this.read = read;
             this.query = query;
             this.view = view;
             this.part = part;
-            this.cancellation = cancellation;
+
             this.untried = new ArrayDeque<>(inOrderOfPreference(partNumber));
         }
 
@@ -158,16 +185,20 @@ public final class SampleFetcher {
                     .toList();
         }
 
-        Feed run() {
+        Feed run(Cancellation cancellation) {
             try {
+                if (!running.isEmpty() && !running.getFirst().page().isDone()) {
+                    watchSilence();
+                }
                 while (!running.isEmpty() || !untried.isEmpty()) {
                     if (running.isEmpty()) {
                         askNext();
-                    } else if (!cancellation.awaitAny(
-                            running.stream().map(RemoteQuery::page).toList(), CHECK_INTERVAL)) {
+                    } else if (!running.getFirst().page().isDone()
+                            && !cancellation.awaitAny(
+                                    running.stream().map(RemoteQuery::page).toList(), CHECK_INTERVAL)) {
                         watchSilence();
                     } else {
-                        Feed answer = takeAnswer();
+                        Feed answer = takeAnswer(cancellation);
                         if (answer != null) {
                             return answer;
                         }
@@ -179,7 +210,7 @@ public final class SampleFetcher {
             }
         }
 
-        private void askNext() {
+        private RemoteQuery askNext() {
             Liveness.Server server = servers.of(untried.remove().getAddress());
             var request = SampleQueryRequest.newBuilder()
                     .setTableId(read.table().id())
@@ -195,6 +226,11 @@ public final class SampleFetcher {
                     server,
                     id -> server.ask(
                             QueryMethods.SAMPLE_QUERY, request.setQueryId(id).build())));
+            return running.getLast();
+        }
+
+        private boolean isAnsweredBy(QueryPage first) {
+            return Messages.range(first.getKeys()).equals(part.keys()) && first.getReadAt() == view.watermark();
         }
 
         private void watchSilence() {
@@ -214,7 +250,7 @@ public final class SampleFetcher {
             }
         }
 
-        private @Nullable Feed takeAnswer() {
+        private @Nullable Feed takeAnswer(Cancellation cancellation) {
             RemoteQuery answered = running.stream()
                     .filter(each -> each.page().isDone())
                     .findFirst()
@@ -222,7 +258,7 @@ public final class SampleFetcher {
             running.remove(answered);
             try (answered) {
                 QueryPage first = answered.await(cancellation);
-                if (!Messages.range(first.getKeys()).equals(part.keys()) || first.getReadAt() != view.watermark()) {
+                if (!isAnsweredBy(first)) {
                     throw SqlState.UNAVAILABLE.error("a replica answered for other keys or another time");
                 }
                 return answered.collect(spools, Long.MAX_VALUE, cancellation);
