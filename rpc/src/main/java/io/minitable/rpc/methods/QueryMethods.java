@@ -1,5 +1,6 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.BroadcastBatch;
 import io.minitable.protocol.CancelQueryRequest;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FetchPageRequest;
@@ -14,6 +15,8 @@ import io.minitable.rpc.Method;
 public final class QueryMethods {
     public static final Method<SampleQueryRequest, QueryPage> SAMPLE_QUERY =
             Method.live("sample.query", SampleQueryRequest.parser(), QueryPage.parser());
+    public static final Method<BroadcastBatch, Empty> SAMPLE_BROADCAST =
+            Method.bulk("sample.broadcast", BroadcastBatch.parser(), Empty.parser());
     public static final Paging SAMPLE_PAGING = Paging.of("sample");
 
     public static final Method<TabletQueryRequest, QueryPage> TABLET_QUERY =

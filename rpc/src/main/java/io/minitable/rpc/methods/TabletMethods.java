@@ -8,6 +8,8 @@ import io.minitable.protocol.PinRequest;
 import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.TabletVersion;
+import io.minitable.protocol.VersionRequest;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Method;
@@ -19,6 +21,8 @@ public final class TabletMethods {
             Method.live("tablet.write", WriteRequest.parser(), WriteResponse.parser());
     public static final Method<GetRequest, GetResponse> GET =
             Method.live("tablet.get", GetRequest.parser(), GetResponse.parser());
+    public static final Method<VersionRequest, TabletVersion> VERSION =
+            Method.live("tablet.version", VersionRequest.parser(), TabletVersion.parser());
     public static final Method<ScanRequest, ScanResponse> SCAN =
             Method.bulk("tablet.scan", ScanRequest.parser(), ScanResponse.parser());
 

@@ -29,6 +29,7 @@ final class FallbackQuery {
         List<BlockRows.Field> fields =
                 read.stream().map(column -> field(column, view)).toList();
         return session.isolating(() -> {
+            FragmentSql.loadSides(fragment, session::load);
             String sql = FragmentSql.select(fragment, session.scan(BlockRows.scan(view.slices(), fields)));
             if (sql.length() > MAX_CODE_CHARACTERS && Sql.codeLength(sql) > MAX_CODE_CHARACTERS) {
                 throw new SqlState("54001")

@@ -12,6 +12,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sample.replica.ReadGate;
+import io.minitable.sql.fragment.BroadcastCache;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ public final class QueryService implements AutoCloseable {
     private final ReadGate gate;
     private final QueryEngines engines;
     private final QueryHost<ShardSession> host;
+    private final BroadcastCache broadcasts;
     private final Counter refreshes;
     private final Counter scans;
 
@@ -39,6 +41,9 @@ public final class QueryService implements AutoCloseable {
         });
         this.host = new QueryHost<>(
                 environment, "sample", QueryMethods.SAMPLE_PAGING, engines.threads() + SPARE_SLOTS, engines::session);
+        this.broadcasts = new BroadcastCache(environment
+                .settings()
+                .bytes("sample.join_memory", Runtime.getRuntime().maxMemory() / 4));
         this.refreshes = answeredBy("refresh");
         this.scans = answeredBy("scan");
     }
@@ -54,6 +59,7 @@ public final class QueryService implements AutoCloseable {
     public static QueryService start(Environment environment, ReadGate gate, Path folder) {
         var service = new QueryService(environment, gate, folder);
         environment.rpc().serve(QueryMethods.SAMPLE_QUERY, service::query);
+        environment.rpc().receive(QueryMethods.SAMPLE_BROADCAST, service.broadcasts::add);
         return service;
     }
 
@@ -64,7 +70,11 @@ public final class QueryService implements AutoCloseable {
     }
 
     private CompletableFuture<QueryPage> query(SampleQueryRequest request) {
-        return host.start(request.getQueryId(), Requester.of(request), request.getTimeoutMillis(), () -> admit(request))
+        SampleQueryRequest complete = request.toBuilder()
+                .setQuery(broadcasts.complete(request.getQuery()))
+                .build();
+        return host.start(
+                        request.getQueryId(), Requester.of(request), request.getTimeoutMillis(), () -> admit(complete))
                 .whenComplete((page, failure) -> {
                     if (failure == null) {
                         (page.getRefreshed() ? refreshes : scans).increment();

@@ -1,7 +1,9 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.collect.Sets;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -17,10 +19,12 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +40,9 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
 
     /** Functions that never fall as their one varying argument rises, or never rise. */
     private static final Set<String> MONOTONE = Set.of("date_trunc", "to local", "to instant", "floor", "+", "-", "*");
+
+    /** Each key doubles the work of counting in a small table. A cap that ignores some is only looser. */
+    private static final int MAX_KEYS = 3;
 
     Scalar apply(Scalar estimate, Scalar counted) {
         Scalar capped = estimate;
@@ -88,25 +95,36 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
                 .findFirst();
     }
 
-    /** Counts among the table's rows that belong to the group. A NULL key may be an outer join's, or a subtotal's. */
+    /**
+     * Counts among the table's rows that belong to the group. A NULL key may be an outer join's, or a subtotal's, and so
+     * stands for any. The counts for all groups are made at once, and depend on the table alone, so they can be kept.
+     */
     private Scalar distinctIn(Lineage side, Scalar column) {
-        List<Binding> columns = new ArrayList<>(List.of(variables.bind("value", column)));
+        List<Binding> groups = new ArrayList<>();
+        List<Binding> aggregates = new ArrayList<>();
         List<Scalar> conditions = new ArrayList<>();
         for (Binding key : keys) {
-            columnOf(side, key.value()).ifPresent(own -> {
-                columns.add(variables.bind("key", own));
+            columnOf(side, key.value()).filter(_ -> groups.size() < MAX_KEYS).ifPresent(own -> {
+                Binding group = variables.bind("key", own);
+                Binding isAny =
+                        variables.bind("any", Aggregates.call("grouping", null, SqlType.INTEGER, group.variable()));
+                groups.add(group);
+                aggregates.add(isAny);
                 conditions.add(new Scalar.Raw(
-                        "{1} IS NULL OR {0} = {1}",
-                        List.of(columns.getLast().variable(), key.variable()), SqlType.BOOLEAN));
+                        "({1} IS NULL AND {2} = 1) OR {0} = {1}",
+                        List.of(group.variable(), key.variable(), isAny.variable()), SqlType.BOOLEAN));
             });
         }
-        var count = new Aggregate(
-                "count", List.of(columns.getFirst().variable()), true, null, List.of(), Side.ESTIMATE, SqlType.BIGINT);
-        Relation counted = new Aggregation(
-                Conditions.filter(new Project(side.relation(), columns), conditions),
-                List.of(),
-                List.of(),
-                List.of(variables.bind("cap", count)));
+        Binding count = variables.bind(
+                "cap", new Aggregate("count", List.of(column), true, null, List.of(), Side.ESTIMATE, SqlType.BIGINT));
+        List<List<Variable>> cube = groups.isEmpty()
+                ? List.of()
+                : Sets.powerSet(new LinkedHashSet<>(Binding.variables(groups))).stream()
+                        .map(List::copyOf)
+                        .toList();
+        Relation counts = new Aggregation(side.relation(), groups, cube, Trees.append(aggregates, count));
+        Relation counted =
+                new Project(Conditions.filter(counts, conditions), Binding.passThrough(List.of(count.variable())));
         return new Subquery(SubqueryKind.SCALAR, List.of(), "", counted, SqlType.BIGINT);
     }
 

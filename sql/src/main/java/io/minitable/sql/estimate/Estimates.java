@@ -11,6 +11,7 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
@@ -52,6 +53,15 @@ public record Estimates(
             }
             return rewrite(query, variables, rate, _ -> false, findings);
         }
+    }
+
+    /** Whether the sampled rows may yet show that the query must be refused. */
+    public boolean mayRefuse() {
+        return !Probe.allIn(relation).isEmpty()
+                || Trees.containsScalar(
+                        relation,
+                        scalar -> scalar instanceof Scalar.Raw raw
+                                && raw.template().contains(Refusal.NO_WITNESS.raised()));
     }
 
     private static Estimates rewrite(

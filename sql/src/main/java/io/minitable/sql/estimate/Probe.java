@@ -108,6 +108,17 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                 test, rows, parts.get(1), parts.get(2).children(), parts.get(3).children()));
     }
 
+    /** The variants in which the operator's input may be run, if the operator is a probe that compares any. */
+    public static List<Variant> variantsAt(Relation operator) {
+        List<Variant> variants = new ArrayList<>();
+        at(operator).filter(probe -> !probe.test.others.isEmpty()).ifPresent(probe -> {
+            variants.add(Variant.WHOLE);
+            variants.addAll(probe.test.others);
+            variants.addAll(probe.comparesHalves() ? OTHER_HALVES : List.of());
+        });
+        return variants;
+    }
+
     /** The probes of a query, inner ones first. Rows that differ with those of an outer query cannot be run apart. */
     public static List<Probe> allIn(Relation query) {
         List<Probe> probes = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -9,6 +10,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -38,6 +40,7 @@ public enum Variant {
     private static final String WEIGHTED = PREFIX + "weighted";
     private static final String SHARE = PREFIX + "share";
     private static final String INCLUDES = PREFIX + "includes";
+    private static final String ADMITS = PREFIX + "admits";
     private static final String UNLESS_THIN = PREFIX + "unless thin";
     private static final String UNLESS_UNSEEN = PREFIX + "unless unseen";
     private static final String BOUND = PREFIX + "bound";
@@ -89,6 +92,29 @@ public enum Variant {
     /** A value that cannot be merged from those of the parts, given its value in each of the {@link #subsets}. */
     public static Scalar ofSubset(List<? extends Scalar> values) {
         return marker(OF_SUBSET, values.toArray(Scalar[]::new));
+    }
+
+    /** Whether a row is kept, given the {@link #bit bits} of the variants that lack it. NULL stands for none. */
+    public static Scalar admits(Variable excluded) {
+        return marker(ADMITS, WHOLE.isNotIn(excluded), excluded);
+    }
+
+    /** The operand of a condition that {@link #admits} made. */
+    public static Optional<Scalar> exclusionIn(Scalar condition) {
+        return condition instanceof Call call && call.name().equals(ADMITS)
+                ? Optional.of(call.arguments().getLast())
+                : Optional.empty();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The bits never leave the query.
+    public int bit() {
+        return 1 << ordinal();
+    }
+
+    private Scalar isNotIn(Scalar excluded) {
+        Scalar none = Scalars.integer(0);
+        return Scalars.call(
+                "=", Scalars.call("&", Scalars.call("coalesce", excluded, none), Scalars.integer(bit())), none);
     }
 
     static Scalar unlessThin(Scalar value, Scalar isThin, Scalar replacement) {
@@ -149,6 +175,9 @@ public enum Variant {
             return scalar;
         }
         List<Scalar> arguments = call.arguments();
+        if (call.name().equals(ADMITS)) {
+            return isNotIn(arguments.getLast());
+        }
         String replaced = "CASE WHEN {1} THEN {2} ELSE {0} END";
         String template = switch (call.name()) {
             case WEIGHTED -> isHalf() ? "{0} * 2" : null;

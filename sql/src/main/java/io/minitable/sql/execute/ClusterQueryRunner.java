@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
@@ -24,6 +25,7 @@ import io.minitable.sql.fetch.SourceReader;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.fetch.TailFetcher;
 import io.minitable.sql.gather.Rounds;
+import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
@@ -31,6 +33,8 @@ import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
@@ -40,6 +44,8 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final WatermarkReader watermarks;
     private final SampleFetcher samples;
     private final SourceReader source;
+    private final PlanReader plans;
+    private final long maxDimensionRows;
     private final TailFetcher tailFetcher;
     private final Admission admission;
     private final int twoRoundRows;
@@ -56,6 +62,8 @@ public final class ClusterQueryRunner implements QueryRunner {
         Spools spools = engines.spools();
         this.samples = new SampleFetcher(environment.rpc(), spools, meters);
         this.source = new SourceReader(environment, cluster, client, spools);
+        this.plans = new PlanReader(engines, settings, meters);
+        this.maxDimensionRows = settings.orZero().count("gateway.dimension_rows", 3_000_000);
         this.tailFetcher = new TailFetcher(environment, cluster);
         this.admission = new Admission(settings, meters);
         this.retries = Counter.builder("minitable.gateway.sample.retries")
@@ -108,23 +116,40 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
     private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean expectsInfinities) {
-        PreparedQuery query = PreparedQuery.of(bound, context.settings(), cluster.catalog(), expectsInfinities);
+        Dimensions dimensions = dimensions(bound, context);
+        PreparedQuery query =
+                PreparedQuery.of(bound, context.settings(), cluster.catalog(), dimensions, expectsInfinities);
         return query.origins().hasSmallTable()
                 ? PreparedQuery.of(
                         bound,
                         context.settings(),
                         context.cancellation().await(cluster.refreshCatalog()),
+                        dimensions,
                         expectsInfinities)
                 : query;
     }
 
+    private Dimensions dimensions(BoundQuery bound, QueryContext context) {
+        Supplier<WatermarkReading> reading = Suppliers.memoize(() -> new WatermarkChoice(
+                        watermarks,
+                        Origins.choose(bound.relation(), context.settings(), cluster.catalog())
+                                .rates(),
+                        context)
+                .current());
+        return table -> cluster.catalog().table(table.id()).stream()
+                .filter(known -> known.sampleRates().contains(Rate.WHOLE)
+                        && reading.get().isReady(table.id(), Rate.WHOLE))
+                .mapToLong(_ -> reading.get().approximateRows(table.id(), Rate.WHOLE))
+                .filter(rows -> rows <= maxDimensionRows)
+                .findAny();
+    }
+
     private Answer answer(PreparedQuery query, @Nullable SampleView view, Execution execution, QueryContext context) {
-        Plan plan = query.plan(view == null ? null : view.watermark());
-        ReadSettings settings = context.settings();
-        var options = new SourceReader.Options(settings.readAt(), context.snapshot(), settings.allowLargeScans());
-        try (var reading = source.new Reading(plan.reads(), options, context.cancellation())) {
-            plan.reads().forEach(read -> execution.add(read, fetch(read, view, reading, context)));
-        }
+        Plan plan = Sides.feedEither(
+                execution,
+                view == null ? Optional.empty() : query.joinedPlan(view.watermark()),
+                () -> query.plan(view == null ? null : view.watermark()),
+                chosen -> feed(execution, chosen, query, view, context));
         Freshness freshness = view == null ? null : Freshness.ofAnswer(view, context.settings());
         var answer = new Answer(
                 execution, PreparedQuery.withAge(plan.finalQuery(), freshness), query, context.cancellation());
@@ -145,6 +170,25 @@ public final class ClusterQueryRunner implements QueryRunner {
             answer.computeAhead();
         }
         return answer;
+    }
+
+    private void feed(
+            Execution execution,
+            JoinedPlan plan,
+            PreparedQuery query,
+            @Nullable SampleView view,
+            QueryContext context) {
+        ReadSettings settings = context.settings();
+        var options = new SourceReader.Options(settings.readAt(), context.snapshot(), settings.allowLargeScans());
+        try (var reading = source.new Reading(plan.allReads(), options, context.cancellation())) {
+            plans.feed(
+                    execution,
+                    plan,
+                    query,
+                    reading,
+                    read -> fetch(read, view, reading, context),
+                    context.cancellation());
+        }
     }
 
     private static void remember(long watermark, PreparedQuery query, Answer answer, QueryContext context) {
@@ -182,10 +226,14 @@ public final class ClusterQueryRunner implements QueryRunner {
         PreparedQuery query = prepare(bound, context, false);
         Map<Table.Stored, Rate> rates = query.origins().rates();
         if (rates.isEmpty()) {
-            return Explanation.of(query, List.of(), query.plan(0L), cluster.catalog());
+            return Explanation.of(query, List.of(), new JoinedPlan(query.plan(0L)), cluster.catalog());
         }
         WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();
-        return Explanation.of(query, Surveyor.of(reading).reads(query).values(), query.plan(0L), reading.catalog());
+        return Explanation.of(
+                query,
+                Surveyor.of(reading).reads(query).values(),
+                query.joinedPlan(0).orElseGet(() -> new JoinedPlan(query.plan(0L))),
+                reading.catalog());
     }
 
     @Override

@@ -37,7 +37,11 @@ final class Execution implements AutoCloseable {
     }
 
     void add(Read read, Feed feed) {
-        inputs.add(read.name(), feed);
+        add(read.name(), feed);
+    }
+
+    void add(String name, Feed feed) {
+        inputs.add(name, feed);
     }
 
     /** Starts the last query over the feeds. Its values are still in the engine's forms. */

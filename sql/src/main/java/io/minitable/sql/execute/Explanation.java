@@ -8,8 +8,10 @@ import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.evaluate.Evaluator;
 import io.minitable.sql.fetch.SampleView;
+import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.plan.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,7 +28,7 @@ final class Explanation {
         this.catalog = catalog;
     }
 
-    static List<String> of(PreparedQuery query, Collection<Read.Partial> surveys, Plan plan, Catalog catalog) {
+    static List<String> of(PreparedQuery query, Collection<Read.Partial> surveys, JoinedPlan plan, Catalog catalog) {
         var explanation = new Explanation(catalog);
         query.estimates().steps().forEach(step -> explanation.lines.add("Scaling: " + step));
         query.estimates()
@@ -39,16 +41,28 @@ final class Explanation {
                     + survey.table().name());
             explanation.work(survey);
         }
-        plan.reads().forEach(explanation::add);
-        Probe.allIn(plan.finalQuery()).forEach(probe -> explanation.lines.add("Check: " + probe.description()));
-        explanation.lines.add(
+        explanation.add(plan);
+        return explanation.lines;
+    }
+
+    private void add(JoinedPlan joined) {
+        for (Side side : joined.sides()) {
+            lines.add("First, " + side.name() + (side.onShards() == null ? "" : ", sent to the shards if it is small")
+                    + (side.isOfDimensions() ? ", kept until its tables change" : ""));
+            int start = lines.size();
+            add(side.plan());
+            lines.subList(start, lines.size()).replaceAll(line -> "  " + line);
+        }
+        Plan plan = joined.plan();
+        plan.reads().forEach(this::add);
+        Probe.allIn(plan.finalQuery()).forEach(probe -> lines.add("Check: " + probe.description()));
+        lines.add(
                 Evaluator.of(plan.finalQuery()).filter(Evaluator::isListing).isPresent()
                                 && plan.finalQuery().scalars().stream().allMatch(Variable.class::isInstance)
                         ? "Gateway: passes the rows on"
                         : "Gateway: "
                                 + DuckDbSql.query(
                                         PreparedQuery.withAge(PreparedQuery.unprobed(plan.finalQuery()), null)));
-        return explanation.lines;
     }
 
     private void add(Read read) {

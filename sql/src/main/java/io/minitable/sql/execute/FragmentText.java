@@ -35,6 +35,10 @@ record FragmentText(Fragment fragment, Table.Stored table) {
             lines.add(
                     switch (step) {
                         case Step.Filter filter -> "Filter: " + text(filter.condition());
+                        case Step.Join join ->
+                            (join.keepsUnmatched() ? "Left join: " : "Join: ") + join.side() + " ("
+                                    + list(join.columns(), this::text) + ")"
+                                    + (join.keys().isEmpty() ? "" : " on " + list(join.conditions(), this::text));
                         case Step.Unnest unnest ->
                             "Unnest: "
                                     + list(

@@ -139,7 +139,7 @@ final class Inputs implements AutoCloseable {
         release();
     }
 
-    private static RowBatch encoded(Feed.Chunk chunk) {
+    static RowBatch encoded(Feed.Chunk chunk) {
         return switch (chunk) {
             case Feed.Chunk.Encoded(RowBatch batch) -> batch;
             case Feed.Chunk.Decoded(List<SqlType> types, var rows) ->

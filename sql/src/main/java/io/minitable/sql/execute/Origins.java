@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.cluster.Catalog;
@@ -16,10 +17,15 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides where each stored table of a query is read from. */
-record Origins(Map<Scan, Origin> byScan) {
+/**
+ * Decides where each stored table of a query is read from.
+ *
+ * @param dimensions the scans that read a sample of 100%, whatever the query's rate
+ */
+record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
     static Origins choose(Relation query, ReadSettings settings, Catalog catalog) {
         Map<Scan, Origin> byScan = new LinkedHashMap<>();
         for (Scan scan : Trees.scans(query)) {
@@ -30,7 +36,7 @@ record Origins(Map<Scan, Origin> byScan) {
                         "TABLESAMPLE cannot be applied to \"" + scan.table().name() + "\"");
             }
         }
-        return new Origins(byScan);
+        return new Origins(byScan, Set.of());
     }
 
     private static Origin originOf(Scan scan, Table.Stored table, @Nullable Rate setting, Catalog catalog) {
@@ -52,6 +58,17 @@ record Origins(Map<Scan, Origin> byScan) {
         return setting.isWhole() ? new Origin.Source() : new Origin.SmallTable();
     }
 
+    Origins withDimensions(Set<Scan> whole) {
+        Map<Scan, Origin> changed = new LinkedHashMap<>(byScan);
+        whole.forEach(scan -> changed.put(scan, new Origin.Sample(Rate.WHOLE)));
+        return new Origins(changed, whole);
+    }
+
+    /** Whether the rows of the scan stand for more, so that estimates must be made of them. */
+    boolean isScaled(Scan scan) {
+        return scan.samplePercent() == null && byScan.get(scan) instanceof Origin.Sample && !dimensions.contains(scan);
+    }
+
     Origin of(Scan scan) {
         return requireNonNull(byScan.get(scan));
     }
@@ -70,8 +87,11 @@ record Origins(Map<Scan, Origin> byScan) {
         return rates;
     }
 
+    /** Dimensions do not count. */
     Rate largestRate() {
-        return Collections.max(rates().values());
+        return Collections.max(new Origins(Maps.filterKeys(byScan, scan -> !dimensions.contains(scan)), Set.of())
+                .rates()
+                .values());
     }
 
     boolean hasSmallTable() {

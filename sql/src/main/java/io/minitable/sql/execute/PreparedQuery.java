@@ -9,6 +9,8 @@ import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.plan.BroadcastJoins;
+import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.rewrite.CheckFloatSums;
@@ -25,6 +27,7 @@ import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,30 +43,38 @@ record PreparedQuery(
         Origins origins,
         List<Variable> columns,
         Function<Findings, PreparedQuery> withFindings) {
-    static PreparedQuery of(BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities) {
-        return of(query, settings, catalog, expectsInfinities, Findings.NONE);
+    static PreparedQuery of(
+            BoundQuery query,
+            ReadSettings settings,
+            Catalog catalog,
+            Dimensions dimensions,
+            boolean expectsInfinities) {
+        return of(query, settings, catalog, dimensions, expectsInfinities, Findings.NONE);
     }
 
     private static PreparedQuery of(
-            BoundQuery query, ReadSettings settings, Catalog catalog, boolean expectsInfinities, Findings findings) {
+            BoundQuery query,
+            ReadSettings settings,
+            Catalog catalog,
+            Dimensions dimensions,
+            boolean expectsInfinities,
+            Findings findings) {
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
         Relation relation = PushFiltersDown.apply(BoundExpressions.apply(
                 Trees.rewrite(query.relation(), PreparedQuery::emptyAtZeroPercent), query.variables(), rate));
-        Origins origins = Origins.choose(relation, settings, catalog);
-        Estimates estimates = Estimates.of(
+        Dimensions.Choice choice = dimensions.choose(
                 relation,
-                query.variables(),
-                rate,
-                scan -> scan.samplePercent() == null && origins.byScan().get(scan) instanceof Origin.Sample,
-                findings);
+                Origins.choose(relation, settings, catalog),
+                origins -> Estimates.of(relation, query.variables(), rate, origins::isScaled, findings));
+        Estimates estimates = choice.estimates();
         Relation checked = new CheckFloatSums(query.variables(), expectsInfinities).apply(estimates.relation());
         return new PreparedQuery(
                 estimates,
                 ExactDigits.of(checked, query.variables(), !estimates.steps().isEmpty()),
                 query.variables(),
-                origins,
+                choice.origins(),
                 query.relation().columns(),
-                answers -> of(query, settings, catalog, expectsInfinities, answers));
+                answers -> of(query, settings, catalog, dimensions, expectsInfinities, answers));
     }
 
     /** No digit of an estimate is certain, so there the notice would be noise. */
@@ -93,6 +104,15 @@ record PreparedQuery(
     /** The plan at this watermark. */
     Plan plan(@Nullable Long watermark) {
         return plan(watermark, true);
+    }
+
+    /** A plan that does more beside the rows by computing some sides first, if there is one. */
+    Optional<JoinedPlan> joinedPlan(long watermark) {
+        return BroadcastJoins.plan(
+                fill(digits.relation(), "minitable_watermark", watermark),
+                variables,
+                scan -> originOf(scan, true),
+                origins.dimensions());
     }
 
     /** {@code hasRoom} is false once an earlier plan's summaries have proved too large for memory. */

@@ -2,6 +2,7 @@ package io.minitable.sql.fetch;
 
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
+import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayDeque;
@@ -44,6 +45,12 @@ public interface Feed extends AutoCloseable {
 
     static Feed of(Chunk only) {
         Queue<Chunk> chunks = new ArrayDeque<>(List.of(only));
+        return chunks::poll;
+    }
+
+    static Feed of(Broadcast side) {
+        Queue<Chunk> chunks =
+                new ArrayDeque<>(side.batches().stream().map(Chunk.Encoded::new).toList());
         return chunks::poll;
     }
 

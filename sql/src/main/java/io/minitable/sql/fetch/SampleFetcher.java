@@ -55,12 +55,14 @@ public final class SampleFetcher {
     private static final long LAST_WAIT_MILLIS = 300;
 
     private final Liveness servers;
+    private final BroadcastSender broadcasts;
     private final Spools spools;
     private final Counter hedges;
     private final Counter failovers;
 
     public SampleFetcher(Rpc rpc, Spools spools, MeterRegistry meters) {
         this.servers = new Liveness(rpc, QueryMethods.SAMPLE_PAGING);
+        this.broadcasts = new BroadcastSender(rpc, meters);
         this.spools = spools;
         this.hedges = Counter.builder("minitable.gateway.sample.hedges")
                 .description("Partial queries sent to a second replica because the first was silent or stalled")
@@ -224,8 +226,12 @@ public final class SampleFetcher {
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
             running.add(new RemoteQuery(
                     server,
-                    id -> server.ask(
-                            QueryMethods.SAMPLE_QUERY, request.setQueryId(id).build())));
+                    id -> broadcasts.ask(
+                            server.address(),
+                            read.fragment(),
+                            () -> server.ask(
+                                    QueryMethods.SAMPLE_QUERY,
+                                    request.setQueryId(id).build()))));
             return running.getLast();
         }
 

@@ -34,6 +34,20 @@ public final class SourceReader {
      */
     public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans) {}
 
+    /** What a read needs of the source. */
+    private record Keys(Stored table, List<KeyRange> ranges) {
+        static Optional<Keys> of(Read read) {
+            return switch (read) {
+                case Read.Rows whole
+                when !whole.ranges().isEmpty() && whole.limit() > 0 ->
+                    Optional.of(new Keys(whole.table(), whole.ranges()));
+                case Read.Partial partial
+                when partial.rate() == null -> Optional.of(new Keys(partial.table(), partial.ranges()));
+                default -> Optional.empty();
+            };
+        }
+    }
+
     public SourceReader(Environment environment, Cluster cluster, MinitableClient client, Spools spools) {
         this.cluster = cluster;
         this.client = client;
@@ -45,7 +59,8 @@ public final class SourceReader {
 
     /** The reads of one query. The feeds that it has given outlast it. */
     public final class Reading implements AutoCloseable {
-        private final Map<String, Snapshots.Wanted> wanted = new LinkedHashMap<>();
+        private final Map<Keys, Snapshots.Wanted> wanted = new LinkedHashMap<>();
+        private final int readCount;
         private final Options options;
         private final Cancellation cancellation;
         private @Nullable Snapshot own;
@@ -54,17 +69,24 @@ public final class SourceReader {
         public Reading(List<Read> reads, Options options, Cancellation cancellation) {
             this.options = options;
             this.cancellation = cancellation;
-            for (Read read : reads) {
-                if (read instanceof Read.Rows whole && !whole.ranges().isEmpty() && whole.limit() > 0) {
-                    wanted.put(read.name(), new Snapshots.Wanted(open(whole.table()), whole.ranges()));
-                } else if (read instanceof Read.Partial partial && partial.rate() == null) {
-                    wanted.put(read.name(), new Snapshots.Wanted(open(partial.table()), partial.ranges()));
-                }
-            }
+            List<Keys> all =
+                    reads.stream().flatMap(read -> Keys.of(read).stream()).toList();
+            all.forEach(keys -> wanted.put(keys, new Snapshots.Wanted(open(keys.table), keys.ranges)));
+            this.readCount = all.size();
+        }
+
+        /** Whether it reads the source as it is now. */
+        public boolean isCurrent() {
+            return options.block() == null && options.readAt().isEmpty();
+        }
+
+        /** Stands for what the table holds now. It equals an earlier answer only if no row has changed since. */
+        public Object version(Stored table) {
+            return TabletVersions.of(open(table), cancellation);
         }
 
         public Feed fetch(Read.Rows read) {
-            return wanted.containsKey(read.name())
+            return Keys.of(read).isPresent()
                     ? fetch(
                             read,
                             table -> rows.fetchAtOnce(read, table, cancellation),
@@ -82,10 +104,9 @@ public final class SourceReader {
         /** One answer of one tablet is of one moment by itself, and needs no snapshot. */
         private Feed fetch(
                 Read read, Function<Table, Optional<Feed>> atOnce, Function<List<Snapshot.Piece>, Feed> pinned) {
-            Snapshots.Wanted keys = Objects.requireNonNull(wanted.get(read.name()));
-            boolean isAlone = wanted.size() == 1
-                    && options.block() == null
-                    && options.readAt().isEmpty();
+            Snapshots.Wanted keys =
+                    Objects.requireNonNull(wanted.get(Keys.of(read).orElseThrow()));
+            boolean isAlone = readCount == 1 && isCurrent();
             return (isAlone ? atOnce.apply(keys.table()) : Optional.<Feed>empty()).orElseGet(() -> {
                 Snapshot snapshot = snapshotOf(keys.table());
                 Feed feed = pinned.apply(snapshot.pieces(keys.table().id(), keys.ranges()));

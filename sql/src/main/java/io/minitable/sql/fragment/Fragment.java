@@ -87,6 +87,25 @@ public record Fragment(
         return new Fragment(replacement, steps, outputs, aggregated, aggregates, having, top);
     }
 
+    public List<Step.Join> joins() {
+        return steps.stream()
+                .filter(Step.Join.class::isInstance)
+                .map(Step.Join.class::cast)
+                .toList();
+    }
+
+    public Fragment mapJoins(UnaryOperator<Step.Join> mapper) {
+        return withSteps(
+                filter,
+                steps.stream()
+                        .map(step -> step instanceof Step.Join join ? mapper.apply(join) : step)
+                        .toList());
+    }
+
+    public Fragment withSteps(List<Scalar> conditions, List<Step> replacement) {
+        return new Fragment(conditions, replacement, outputs, aggregated, aggregates, having, top);
+    }
+
     public Fragment withAggregates(List<PartialAggregate> replacement) {
         return new Fragment(filter, steps, outputs, aggregated, replacement, having, top);
     }

@@ -3,6 +3,7 @@ package io.minitable.sql.fragment;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
+import io.minitable.protocol.RowBatch;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.function.Scalars;
@@ -24,6 +25,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,14 @@ public final class FragmentSql {
         relation = Conditions.filter(results(fragment, relation), fragment.having());
         Top top = fragment.top();
         return DuckDbSql.query(top == null ? relation : first(top, relation));
+    }
+
+    /** Gives an engine the relations that the query joins. */
+    public static void loadSides(Fragment fragment, BiConsumer<String, RowBatch> loader) {
+        fragment.joins().stream()
+                .map(Step.Join::side)
+                .distinct()
+                .forEach(side -> side.batches().forEach(batch -> loader.accept(side.name(), batch)));
     }
 
     private static Relation results(Fragment fragment, Relation rows) {

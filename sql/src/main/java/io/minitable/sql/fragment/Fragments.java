@@ -16,6 +16,9 @@ import java.util.Optional;
 
 /** Converts fragments to and from their messages. */
 public final class Fragments {
+    /** A larger broadcast is only named, and a server {@link BroadcastCache#complete completes} the message. */
+    private static final int MAX_INLINE_BYTES = 8 << 10;
+
     private Fragments() {}
 
     public static PartialQuery encode(Fragment fragment) {
@@ -45,6 +48,17 @@ public final class Fragments {
         var message = PartialStep.newBuilder();
         return switch (step) {
             case Step.Filter filter -> message.setFilter(Expressions.encode(filter.condition()));
+            case Step.Join join ->
+                message.setJoin(PartialStep.Join.newBuilder()
+                        .setKeepsUnmatched(join.keepsUnmatched())
+                        .addAllConditions(Expressions.encode(join.conditions()))
+                        .addAllColumns(Expressions.encode(join.columns()))
+                        .setName(join.side().name())
+                        .setBatchCount(join.side().batches().size())
+                        .addAllBatches(
+                                join.side().bytes() <= MAX_INLINE_BYTES
+                                        ? join.side().batches()
+                                        : List.of()));
             case Step.Unnest unnest ->
                 message.setUnnest(PartialStep.Unnest.newBuilder()
                         .addAllColumns(Expressions.encode(unnest.columns()))
@@ -62,6 +76,14 @@ public final class Fragments {
                                 Expressions.decode(step.getUnnest().getArraysList()).stream(),
                                 Binding::new)
                         .toList());
+            case JOIN ->
+                new Step.Join(
+                        step.getJoin().getKeepsUnmatched(),
+                        Expressions.decode(step.getJoin().getConditionsList()).stream()
+                                .map(Step.Join.Key::of)
+                                .toList(),
+                        variables(step.getJoin().getColumnsList()),
+                        new Broadcast(step.getJoin().getName(), step.getJoin().getBatchesList()));
             case KIND_NOT_SET -> throw new IllegalArgumentException("a step of no known kind");
         };
     }

@@ -1,9 +1,14 @@
 package io.minitable.sql.fragment;
 
+import com.google.common.collect.Streams;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -56,6 +61,67 @@ public sealed interface Step {
         @Override
         public Relation over(Relation rows) {
             return new Relation.Unnest(rows, arrays);
+        }
+    }
+
+    /**
+     * Repeats each row for the rows of a side whose keys equal its own. With no keys, that is all of them.
+     *
+     * @param keepsUnmatched whether a row without a match stays, with NULL in the columns
+     * @param columns those of the side: first one for each key, stored as the key is, and then the others
+     */
+    record Join(boolean keepsUnmatched, List<Key> keys, List<Variable> columns, Broadcast side) implements Step {
+        /** It is never a float. */
+        public record Key(Scalar value, boolean matchesNull) {
+            /** The key of a {@link #test}. */
+            public static Key of(Scalar test) {
+                List<Scalar> operands = test.children();
+                return operands.size() == 2
+                        ? new Key(operands.getFirst(), false)
+                        : new Key(operands.getFirst().children().getFirst(), true);
+            }
+
+            /** Whether the side's column matches. */
+            public Scalar test(Scalar column) {
+                var test = new Call(matchesNull ? "is distinct from" : "=", List.of(value, column), SqlType.BOOLEAN);
+                return matchesNull ? new Call("not", List.of(test), SqlType.BOOLEAN) : test;
+            }
+        }
+
+        public Join withColumns(List<Variable> replacement) {
+            return new Join(keepsUnmatched, keys, replacement, side);
+        }
+
+        public Join withSide(Broadcast replacement) {
+            return new Join(keepsUnmatched, keys, columns, replacement);
+        }
+
+        /** The {@link Key#test tests} of the keys. */
+        public List<Scalar> conditions() {
+            return Streams.zip(keys.stream(), columns.stream(), Key::test).toList();
+        }
+
+        @Override
+        public Step map(UnaryOperator<Scalar> mapper) {
+            return new Join(
+                    keepsUnmatched,
+                    keys.stream()
+                            .map(key -> new Key(mapper.apply(key.value), key.matchesNull))
+                            .toList(),
+                    columns.stream()
+                            .map(column -> (Variable) mapper.apply(column))
+                            .toList(),
+                    side);
+        }
+
+        /** The side is a relation of its name. */
+        @Override
+        public Relation over(Relation rows) {
+            return new Relation.Join(
+                    keepsUnmatched ? JoinKind.LEFT : JoinKind.INNER,
+                    rows,
+                    new Relation.Raw(side.name(), columns),
+                    Scalars.and(conditions()));
         }
     }
 }

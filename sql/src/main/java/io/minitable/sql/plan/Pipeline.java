@@ -1,6 +1,7 @@
 package io.minitable.sql.plan;
 
 import io.minitable.sql.estimate.Formula;
+import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
@@ -68,6 +69,13 @@ record Pipeline(
                         .filter(input -> input.canInline(unnest.scalars()))
                         .map(input -> input.then(new Step.Unnest(unnest.arrays())));
             case Join join
+            when SideDrafts.isLeaf(join.right()) ->
+                flatten(join.left(), left)
+                        .filter(input -> input.canInline(SideDrafts.stepOf(join).keys().stream()
+                                .map(Step.Join.Key::value)
+                                .toList()))
+                        .map(input -> input.then(SideDrafts.stepOf(join)));
+            case Join join
             when join.kind() == JoinKind.INNER ->
                 flatten(join.left(), left)
                         .flatMap(input -> flatten(join.right(), input))
@@ -96,6 +104,9 @@ record Pipeline(
     }
 
     private Optional<Pipeline> filtered(Scalar condition) {
+        if (Variant.exclusionIn(condition).isPresent()) {
+            return Optional.of(then(new Step.Filter(condition)));
+        }
         if (!canCompute(condition)) {
             return Optional.empty();
         }
@@ -139,6 +150,15 @@ record Pipeline(
                 && inline(value).equals(scan.columns().get(key.getFirst()));
     }
 
+    /** Which variants of the query lack a row, for each side that differs among them. The gateway tests these. */
+    List<Scalar> exclusions() {
+        return steps.stream().flatMap(step -> exclusionIn(step).stream()).toList();
+    }
+
+    private static Optional<Scalar> exclusionIn(Step step) {
+        return step instanceof Step.Filter filter ? Variant.exclusionIn(filter.condition()) : Optional.empty();
+    }
+
     KeySelection keys() {
         return KeySelection.of(table.schema(), scan.columns(), conditions);
     }
@@ -179,7 +199,9 @@ record Pipeline(
                         column, Columns.added(numbered.size() - scan.columns().size(), column.type())));
         return new Fragment(
                         conditions,
-                        steps,
+                        steps.stream()
+                                .filter(step -> exclusionIn(step).isEmpty())
+                                .toList(),
                         outputs.stream().map(this::inline).toList(),
                         aggregated,
                         aggregates.stream()

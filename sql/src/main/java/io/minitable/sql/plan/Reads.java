@@ -125,9 +125,10 @@ final class Reads {
         values.stream().skip(outputs.size()).forEach(value -> columns.add(variables.create("key", value.type())));
         Function<Scalar, Variable> result = key -> Columns.result(values.indexOf(key), key.type());
         List<Variable> within = new ArrayList<>(partition.stream().map(result).toList());
-        if (partsOf(pipeline) > 1) {
-            within.add(Columns.result(values.size(), SqlType.BIGINT));
-        }
+        List<Scalar> selectors = selectors(pipeline);
+        IntStream.range(0, selectors.size())
+                .forEach(i -> within.add(
+                        Columns.result(values.size() + i, selectors.get(i).type())));
         Top top = count == Long.MAX_VALUE ? null : new Top(within, SortKey.mapAll(order, result::apply), count);
         Relation rows = partial(pipeline, values, false, List.of(), columns, top, enough);
         return outputs.isEmpty() || rows.columns().equals(outputs)
@@ -139,6 +140,7 @@ final class Reads {
     boolean canSummarize(Pipeline pipeline, List<Binding> keys) {
         return origins.apply(pipeline.scan()) instanceof Origin.Sample sample
                 && sample.hasRoom()
+                && pipeline.exclusions().isEmpty()
                 && pipeline.isRepeatable(keys)
                 && keys.stream()
                         .allMatch(key -> GroupKeys.canIdentify(key.value().type()));
@@ -176,7 +178,17 @@ final class Reads {
         return origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.parts() : 1;
     }
 
-    /** A read in hash parts has the part as its last output, and is hidden behind the filter that picks some. */
+    /** By these, each variant of the query picks its rows: the pipeline's exclusions, and last the hash part. */
+    private List<Scalar> selectors(Pipeline pipeline) {
+        int parts = partsOf(pipeline);
+        return parts == 1
+                ? pipeline.exclusions()
+                : Trees.append(
+                        pipeline.exclusions(),
+                        Scalars.call("&", Columns.HASH, new Constant(parts - 1L, SqlType.BIGINT)));
+    }
+
+    /** A read with {@link #selectors} has them as its last outputs, and is hidden behind the filter that tests them. */
     private Relation partial(
             Pipeline pipeline,
             List<Scalar> outputs,
@@ -188,10 +200,9 @@ final class Reads {
         Rate rate = origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.rate() : null;
         KeySelection keys = pipeline.keys();
         boolean readsOnlyRanges = rate == null && keys.ranges().size() <= MAX_TABLET_RANGES;
-        int parts = partsOf(pipeline);
-        Scalar hashPart = Scalars.call("&", Columns.HASH, new Constant(parts - 1L, SqlType.BIGINT));
+        List<Scalar> selectors = selectors(pipeline);
         Fragment fragment = (readsOnlyRanges ? pipeline.withinKeys() : pipeline)
-                .fragment(parts == 1 ? outputs : Trees.append(outputs, hashPart), aggregated, aggregates)
+                .fragment(Stream.concat(outputs.stream(), selectors.stream()).toList(), aggregated, aggregates)
                 .withTop(top);
         var read = new Read.Partial(
                 nextName(),
@@ -201,13 +212,17 @@ final class Reads {
                 fragment,
                 enough,
                 null);
-        if (parts == 1) {
+        if (selectors.isEmpty()) {
             return add(read, columns);
         }
-        Variable part = variables.create("part", SqlType.BIGINT);
-        List<Variable> withPart = new ArrayList<>(columns);
-        withPart.add(outputs.size(), part);
-        return new Project(new Filter(add(read, withPart), Variant.includes(part)), Binding.passThrough(columns));
+        List<Variable> all = new ArrayList<>(columns);
+        List<Scalar> tests = new ArrayList<>();
+        for (Scalar selector : selectors) {
+            Variable column = variables.create("selector", selector.type());
+            all.add(outputs.size() + tests.size(), column);
+            tests.add(tests.size() < pipeline.exclusions().size() ? Variant.admits(column) : Variant.includes(column));
+        }
+        return new Project(new Filter(add(read, all), Scalars.and(tests)), Binding.passThrough(columns));
     }
 
     /** Changes how a read is made. Its columns stay. */

@@ -1,5 +1,6 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Trees;
@@ -119,7 +120,9 @@ record SplitAtTables(Reads reads) {
         if (!(relation instanceof Sort sort)) {
             return Pipeline.of(relation).map(pipeline -> listing(pipeline, used(relation, needed), count));
         }
-        Pipeline pipeline = Pipeline.of(sort.input())
+        Pipeline pipeline = Pipeline.withSteps(sort.input())
+                .filter(input ->
+                        input.steps().isEmpty() || input.steps().stream().anyMatch(Step.Join.class::isInstance))
                 .filter(input -> input.canInline(sort.scalars()))
                 .orElse(null);
         if (pipeline != null && reads.isKeyScan(pipeline) && pipeline.isKeyOrder(sort.keys(), false)) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -106,6 +107,23 @@ public final class Trees {
     /** Replaces every part of every expression. */
     public static Relation replaceAll(Relation relation, UnaryOperator<Scalar> replacer) {
         return rewrite(relation, operator -> operator.map(input -> input, scalar -> replace(scalar, replacer)));
+    }
+
+    /** Whether any operator passes the test. */
+    public static boolean contains(Relation relation, Predicate<Relation> test) {
+        return test.test(relation)
+                || relation.inputs().stream().anyMatch(input -> contains(input, test))
+                || hasScalar(
+                        relation, part -> part instanceof Subquery subquery && contains(subquery.relation(), test));
+    }
+
+    /** Whether any part of any expression passes the test. */
+    public static boolean containsScalar(Relation relation, Predicate<Scalar> test) {
+        return contains(relation, operator -> hasScalar(operator, test));
+    }
+
+    private static boolean hasScalar(Relation operator, Predicate<Scalar> test) {
+        return operator.scalars().stream().anyMatch(scalar -> Scalars.contains(scalar, test));
     }
 
     public static List<Scan> scans(Relation relation) {

@@ -36,6 +36,7 @@ import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.gather.Rounds;
 import io.minitable.sql.parse.Parser;
+import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Trees;
@@ -54,9 +55,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,6 +77,8 @@ final class LocalTables implements AutoCloseable {
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
     private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
     private Rate surveyRate = Rate.WHOLE;
+    private Dimensions dimensions = Dimensions.NONE;
+    private long maxSideBytes = Long.MAX_VALUE;
     private long rowsShipped;
     private boolean isEngineOnly;
     private @Nullable Execution lastExecution;
@@ -110,6 +116,7 @@ final class LocalTables implements AutoCloseable {
                 bind(sql),
                 ReadSettings.DEFAULTS.withSample(rate == null ? null : Rate.parse(rate)),
                 new Catalog(catalog.build()),
+                dimensions,
                 false);
     }
 
@@ -118,6 +125,18 @@ final class LocalTables implements AutoCloseable {
         PreparedQuery query = prepare(sql, rate);
         return new Surveyor(_ -> surveyRate)
                 .inform(query, tails(query), read -> partial(read, parts), this::runLocally);
+    }
+
+    /** Lets these tables be read whole when they are joined to others. */
+    void allowDimensions(String... names) {
+        dimensions = table -> List.of(names).contains(table.name())
+                ? OptionalLong.of(requireNonNull(tables.get(table.name())).rows.size())
+                : OptionalLong.empty();
+    }
+
+    /** With 0, every join is made at the gateway. */
+    void limitSides(long bytes) {
+        maxSideBytes = bytes;
     }
 
     /** Makes surveys read a sample, as on a cluster. */
@@ -164,7 +183,7 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<List<@Nullable Object>> run(PreparedQuery query, int parts) {
-        return run(query, query.plan(1L), parts);
+        return run(query, query.joinedPlan(1), () -> query.plan(1L), parts);
     }
 
     /** As a gateway answers once the states of counted values have proved too large. */
@@ -174,12 +193,25 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<List<@Nullable Object>> run(PreparedQuery query, Plan plan, int parts) {
-        PlanChecker.check(plan);
+        return run(query, Optional.empty(), () -> plan, parts);
+    }
+
+    private List<List<@Nullable Object>> run(
+            PreparedQuery query, Optional<JoinedPlan> joined, Supplier<Plan> plain, int parts) {
         rowsShipped = 0;
+        var sides = new Sides(
+                query,
+                maxSideBytes,
+                Map.of(),
+                read -> feed(read, parts),
+                work -> work.apply(new Execution(workers.session(), new Cancellation())));
         return execute(
                 query,
-                plan.finalQuery(),
-                execution -> plan.reads().forEach(read -> execution.add(read, feed(read, parts))));
+                execution -> Sides.feedEither(execution, joined, plain, plan -> {
+                            plan.stages().forEach(PlanChecker::check);
+                            sides.feed(execution, plan);
+                        })
+                        .finalQuery());
     }
 
     /** The answer without any planning, on the source or on the rows that TABLESAMPLE names. */
@@ -225,22 +257,21 @@ final class LocalTables implements AutoCloseable {
                 Estimates.of(Values.ONE_ROW, bound.variables(), Rate.WHOLE, _ -> false, Findings.NONE),
                 new ExactDigits(relation, List.of(), false),
                 bound.variables(),
-                new Origins(Map.of()),
+                new Origins(Map.of(), Set.of()),
                 relation.columns(),
                 _ -> {
                     throw new AssertionError("an exact query has no surveys");
                 });
-        return execute(
-                query,
-                relation,
-                execution -> IntStream.range(0, reads.size()).forEach(i -> execution.add(reads.get(i), feeds.get(i))));
+        return execute(query, execution -> {
+            IntStream.range(0, reads.size()).forEach(i -> execution.add(reads.get(i), feeds.get(i)));
+            return relation;
+        });
     }
 
-    private List<List<@Nullable Object>> execute(
-            PreparedQuery query, Relation finalQuery, Consumer<Execution> feeding) {
+    private List<List<@Nullable Object>> execute(PreparedQuery query, Function<Execution, Relation> feeding) {
         var cancellation = new Cancellation();
         try (var execution = new Execution(workers.session(), cancellation)) {
-            feeding.accept(execution);
+            Relation finalQuery = feeding.apply(execution);
             lastExecution = execution;
             if (isEngineOnly) {
                 execution.useEngine();
@@ -296,6 +327,7 @@ final class LocalTables implements AutoCloseable {
                                         .toList(),
                                 "BIGINT"),
                         rows.subList(rows.size() * part / parts, rows.size() * (part + 1) / parts));
+                FragmentSql.loadSides(read.fragment(), session::load);
                 RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
                 rowsShipped += batch.getRowCount();
                 chunks.add(new Feed.Chunk.Encoded(batch));

@@ -12,6 +12,8 @@ import io.minitable.protocol.PinRef;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.TabletVersion;
+import io.minitable.protocol.VersionRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -56,6 +58,16 @@ public final class ReadService {
     public void serve() {
         environment.rpc().serve(TabletMethods.GET, this::get);
         environment.rpc().serve(TabletMethods.SCAN, this::scan);
+        environment.rpc().serve(TabletMethods.VERSION, this::version);
+    }
+
+    private CompletableFuture<TabletVersion> version(VersionRequest request) {
+        return read(
+                request.getTableId(),
+                request.getTabletId(),
+                KeyRange.only(Key.from(request.getKey())),
+                replica -> CompletableFuture.completedFuture(replica.tablet().version()),
+                redirect -> TabletVersion.newBuilder().setRedirect(redirect).build());
     }
 
     private CompletableFuture<GetResponse> get(GetRequest request) {

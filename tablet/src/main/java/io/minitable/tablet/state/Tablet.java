@@ -13,6 +13,7 @@ import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletOverrun;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
+import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.history.Lineages;
@@ -75,6 +76,15 @@ public final class Tablet {
         var tail = new ChangeTail(progress.getLast());
         new ChangeWriter(store, record, new RowsBefore(store, record, List.of()), tail, _ -> {}).recover();
         return new Tablet(store, record, progress, retries, tail);
+    }
+
+    /** Differs after any change to the rows. */
+    public TabletVersion version() {
+        return TabletVersion.newBuilder()
+                .setKeys(record.getKeys())
+                .setUnchangedSince(unchangedSince)
+                .setHistory(record.getHistory())
+                .build();
     }
 
     public static MinitableException sealedError() {

@@ -1,0 +1,99 @@
+package io.minitable.sql.execute;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.sql.estimate.Estimates;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.SubqueryKind;
+import io.minitable.sql.tree.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Finds the scans that can read all of a sample of 100%, whatever the query's rate, because they are joined to a larger table. */
+interface Dimensions {
+    Dimensions NONE = _ -> OptionalLong.empty();
+
+    /** About how many rows the table has, if its sample of 100% is ready and it is small enough to be a dimension. */
+    OptionalLong rowsOf(Table.Stored table);
+
+    /** Where the scans read, and the query that was rewritten for that. */
+    record Choice(Origins origins, Estimates estimates) {}
+
+    /**
+     * Samples that are joined on their keys, or only through their groups, stay samples, which is cheaper. Dimensions are
+     * read whole where the query would otherwise be refused, or might be, and where it takes a single value from one.
+     */
+    default Choice choose(Relation query, Origins sampled, Function<Origins, Estimates> estimator) {
+        Set<Scan> dimensions = in(query, sampled);
+        Function<Origins, Choice> choice = origins -> new Choice(origins, estimator.apply(origins));
+        if (dimensions.isEmpty()) {
+            return choice.apply(sampled);
+        }
+        Origins whole = sampled.withDimensions(dimensions);
+        Optional<Choice> asSamples =
+                sampled.largestRate().isWhole() ? Optional.empty() : unlessRefused(() -> choice.apply(sampled));
+        if (asSamples.isEmpty()) {
+            return choice.apply(whole);
+        }
+        boolean looksUpValue = Trees.containsScalar(
+                query,
+                scalar -> scalar instanceof Subquery subquery
+                        && subquery.kind() == SubqueryKind.SCALAR
+                        && !Collections.disjoint(Trees.scans(subquery.relation()), dimensions));
+        return looksUpValue || asSamples.get().estimates.mayRefuse()
+                ? unlessRefused(() -> choice.apply(whole)).orElse(asSamples.get())
+                : asSamples.get();
+    }
+
+    private static Optional<Choice> unlessRefused(Supplier<Choice> choice) {
+        try {
+            return Optional.of(choice.get());
+        } catch (MinitableException failure) {
+            if (!failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Set<Scan> in(Relation query, Origins origins) {
+        Set<Scan> found = new HashSet<>();
+        if (origins.rates().size() < 2) {
+            return found;
+        }
+        Comparator<Scan> bySize = Comparator.comparingLong(
+                        (Scan scan) -> rowsOf((Table.Stored) scan.table()).orElse(Long.MAX_VALUE))
+                .thenComparing(scan -> scan.table().name());
+        Relation _ = Trees.rewrite(query, operator -> {
+            List<Scan> met =
+                    meetingAt(operator).stream().filter(origins::isScaled).toList();
+            met.stream()
+                    .filter(scan -> met.stream().anyMatch(other -> bySize.compare(scan, other) < 0)
+                            && rowsOf((Table.Stored) scan.table()).isPresent())
+                    .forEach(found::add);
+            return operator;
+        });
+        return found;
+    }
+
+    /** The scans below a join, or below an operator with a subquery. */
+    private static List<Scan> meetingAt(Relation operator) {
+        List<Relation> subqueries = new ArrayList<>();
+        Relation _ = Trees.mapSubqueries(operator, subquery -> {
+            subqueries.add(subquery);
+            return subquery;
+        });
+        return operator instanceof Relation.Join || !subqueries.isEmpty() ? Trees.scans(operator) : List.of();
+    }
+}
