@@ -11,7 +11,6 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -156,12 +155,7 @@ final class Compiler {
 
     /** A key of groups. Strings are numbered by the pool. */
     Expression key(Scalar scalar, StringPool pool) {
-        Expression key = Domain.of(scalar).isNumber() ? number(scalar) : string(scalar, pool);
-        Set<Variable> variables = Trees.variables(scalar);
-        Variable only = variables.size() == 1 ? variables.iterator().next() : null;
-        boolean fewValues =
-                only != null && (only.type().is(PgType.INT2) || only.type().is(PgType.BOOL));
-        return only != null && fewValues ? new Expression.Indexed(key, number(only)) : key;
+        return Domain.of(scalar).isNumber() ? number(scalar) : string(scalar, pool);
     }
 
     private Expression string(Scalar scalar, StringPool pool) {

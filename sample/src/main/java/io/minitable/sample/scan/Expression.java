@@ -57,12 +57,4 @@ interface Expression {
             return operand.index();
         }
     }
-
-    /** An expression with another's index. */
-    record Indexed(Expression value, Expression index) implements Expression {
-        @Override
-        public Vector evaluate(Selection batch) {
-            return value.evaluate(batch);
-        }
-    }
 }

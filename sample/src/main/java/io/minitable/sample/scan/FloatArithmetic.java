@@ -123,6 +123,20 @@ final class FloatArithmetic implements Expression {
         }
     }
 
+    /** {@code width_bucket}. NaN is above every bucket. */
+    record WidthBucket(Expression operand, double low, double high, int count) implements Expression {
+        @Override
+        public Vector evaluate(Selection batch) {
+            Vector vector = operand.evaluate(batch);
+            long[] values = vector.values;
+            for (int i = 0; i < vector.count; i++) {
+                double below = Math.floor(count * ((longBitsToDouble(values[i]) - low) / (high - low)));
+                values[i] = below < count ? Math.max(-1, (long) below) + 1 : count + 1;
+            }
+            return vector.bounded(0, count + 1);
+        }
+    }
+
     /** A function of one float that never fails. */
     record Unary(Kind kind, Expression operand) implements Expression {
         enum Kind {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link KeptGroups} of recent queries, within a bound on their memory. Any thread may use it. */
 final class GroupCache {
-    private static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
+    static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
 
     /** The windows that one shape is kept for: the last hour, the last day, the day before it, and so on. */
     private static final int MAX_WINDOWS = 16;
@@ -22,6 +22,7 @@ final class GroupCache {
     private static final int KILOBYTE = 1024;
 
     private final Cache<Shape, List<Entry>> entries;
+    private final TimeIndexes indexes;
 
     /** What two queries must share for the groups of one to serve the other. */
     private record Shape(
@@ -55,10 +56,11 @@ final class GroupCache {
     }
 
     GroupCache(long maxBytes) {
+        this.indexes = new TimeIndexes(maxBytes / 4);
         this.entries = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(IDLE_LIMIT)
-                .maximumWeight(maxBytes / KILOBYTE)
+                .maximumWeight((maxBytes - maxBytes / 4) / KILOBYTE)
                 .<Shape, List<Entry>>weigher((_, windows) -> Ints.saturatedCast(
                         1 + windows.stream().mapToLong(Entry::sizeBytes).sum() / KILOBYTE))
                 .build();
@@ -86,13 +88,19 @@ final class GroupCache {
         List<Entry> windows = entries.asMap().compute(shape, (_, known) -> {
             Stream<Entry> near =
                     known == null ? Stream.of() : known.stream().filter(entry -> window.isNear(entry.kept.times()));
-            return withFirst(near.findFirst().orElseGet(() -> new Entry(new KeptGroups(window.times()), 0)), known);
+            return withFirst(
+                    near.findFirst().orElseGet(() -> new Entry(new KeptGroups(window.times(), indexes), 0)), known);
         });
         return new Claim(shape, windows.getFirst().kept);
     }
 
     long sizeBytes() {
-        return KILOBYTE
-                * entries.policy().eviction().orElseThrow().weightedSize().orElse(0);
+        return indexes.sizeBytes()
+                + KILOBYTE
+                        * entries.policy()
+                                .eviction()
+                                .orElseThrow()
+                                .weightedSize()
+                                .orElse(0);
     }
 }

@@ -1,28 +1,40 @@
 package io.minitable.sample.scan;
 
 import io.minitable.sample.block.Bitmaps;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.value.PgType;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the group of each row of a batch, for one thread. */
 final class Grouping {
     private static final long MIN_CELLS = 1 << 12;
     private static final long MAX_CELLS = 1 << 23;
+    private static final long MAX_COLUMN_CELLS = 1 << 17;
 
     private final GroupTable table;
     private final List<Scalar> scalars;
     private final List<StringPool> pools;
     private final Expression[] keys;
-    private final Expression[] numbers;
+
     private final Vector[] vectors;
     private final long[] tuples;
     private final int[] places = new int[Selection.BATCH_ROWS];
     private final int[] found = new int[Selection.BATCH_ROWS];
     private final long[] mask = Selection.newMask();
     private final Selection missed = new Selection();
-    private @Nullable GroupIndex index;
+    /** Each is used until its numbers spread too far. After the last, every row is hashed. */
+    private final Deque<Way> ways = new ArrayDeque<>();
+
+    /** Numbers that determine the keys, and the index that they have. */
+    private record Way(List<Expression> numbers, GroupIndex index) {}
 
     /** Clearing an index must take no longer than the rows would without it, so it is bounded by {@code expectedRows}. */
     Grouping(Compiler compiler, List<Scalar> scalars, List<StringPool> pools, GroupTable table, long expectedRows) {
@@ -31,26 +43,58 @@ final class Grouping {
         this.pools = pools;
         this.keys = new Expression[scalars.size()];
         Arrays.setAll(keys, key -> compiler.key(scalars.get(key), pools.get(key)));
-        this.numbers = Arrays.stream(keys).map(Expression::index).toArray(Expression[]::new);
+
         this.vectors = new Vector[keys.length];
         this.tuples = new long[keys.length == 0 ? 0 : Selection.BATCH_ROWS * table.stride()];
-        this.index = new GroupIndex(keys.length, Math.clamp(2 * expectedRows, MIN_CELLS, MAX_CELLS));
+        long cells = Math.clamp(2 * expectedRows, MIN_CELLS, MAX_CELLS);
+        List<Expression> indexes = Arrays.stream(keys).map(Expression::index).toList();
+        List<Expression> columns = new ArrayList<>(indexes);
+        for (int key = 0; key < keys.length; key++) {
+            Variable column = onlyColumn(scalars.get(key));
+            if (column != null) {
+                columns.set(key, compiler.number(column));
+            }
+        }
+        if (!columns.equals(indexes)) {
+            ways.add(new Way(
+                    columns, new GroupIndex(keys.length, Math.clamp(expectedRows / 32, MIN_CELLS, MAX_COLUMN_CELLS))));
+        }
+        ways.add(new Way(indexes, new GroupIndex(keys.length, cells)));
+    }
+
+    /** The one column that a key is computed from, if that may have few values. The key is then computed once for each. */
+    private static @Nullable Variable onlyColumn(Scalar key) {
+        Set<Variable> variables = Trees.variables(key);
+        if (key instanceof Variable || variables.size() != 1) {
+            return null;
+        }
+        Variable only = variables.iterator().next();
+        return only.type().isInteger()
+                        || only.type().is(PgType.BOOL)
+                        || only.type().is(PgType.DATE)
+                ? only
+                : null;
     }
 
     void assign(Selection batch, Updates out) {
         int count = batch.count();
         if (keys.length == 0) {
             out.allIn(0, count);
-        } else if (index == null || !assignByIndex(index, batch, out)) {
-            index = null;
-            hash(batch, out.several(count));
+            return;
         }
+        for (; !ways.isEmpty(); ways.remove()) {
+            if (assignByIndex(ways.element(), batch, out)) {
+                return;
+            }
+        }
+        hash(batch, out.several(count));
     }
 
-    private boolean assignByIndex(GroupIndex cells, Selection batch, Updates out) {
+    private boolean assignByIndex(Way way, Selection batch, Updates out) {
+        GroupIndex cells = way.index;
         boolean alike = true;
         for (int key = 0; key < keys.length; key++) {
-            Vector vector = numbers[key].evaluate(batch);
+            Vector vector = way.numbers.get(key).evaluate(batch);
             vector.tighten();
             alike &= vector.min == vector.max && !vector.hasNulls;
             vectors[key] = vector;
@@ -98,7 +142,7 @@ final class Grouping {
 
     /** With the pools that no other thread has counted. */
     long sizeBytes() {
-        long bytes = index == null ? 0 : index.sizeBytes();
+        long bytes = ways.isEmpty() ? 0 : ways.element().index.sizeBytes();
         for (StringPool pool : pools) {
             bytes += pool.sizeBytes(this);
         }

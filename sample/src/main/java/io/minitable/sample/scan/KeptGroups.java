@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptGroups {
     private final ReentrantLock lock = new ReentrantLock();
+    private final TimeIndexes indexes;
     private volatile ValueSet times;
     private @Nullable Groups groups;
     private ShardView.@Nullable Mark mark;
 
-    KeptGroups(ValueSet times) {
+    KeptGroups(ValueSet times, TimeIndexes indexes) {
+        this.indexes = indexes;
         this.times = times;
     }
 
@@ -92,10 +94,15 @@ final class KeptGroups {
         return taken.settle();
     }
 
-    private static void runEdge(Scan.Worker<Aggregator> worker, List<Slice> visible, Window window, ValueSet edge) {
+    private void runEdge(Scan.Worker<Aggregator> worker, List<Slice> visible, Window window, ValueSet edge) {
         if (!edge.isEmpty()) {
             Condition inside = window.condition(edge);
-            visible.forEach(slice -> worker.run(slice, inside));
+            for (Slice slice : visible) {
+                Slice near = indexes.narrow(slice, requireNonNull(window.column()), edge);
+                if (near != null) {
+                    worker.run(near, inside);
+                }
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.minitable.sample.scan;
 
+import com.google.common.collect.AbstractIterator;
+import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.Slice;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Scalar;
@@ -7,16 +9,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a fragment that has neither groups nor an order, found block by block as they are read. */
-final class Listing implements Supplier<Results.@Nullable Part> {
+final class Listing extends AbstractIterator<Pieces> {
     private final List<Scalar> outputs;
     private final Iterator<Slice> slices;
     private final Collector found = new Collector();
     private final Scan.Worker<Collector> worker;
     private @Nullable Source reading;
+    private long rowsLeft;
 
     /** Keeps the frames that reach it. */
     static final class Collector implements Sink {
@@ -34,24 +36,35 @@ final class Listing implements Supplier<Results.@Nullable Part> {
     }
 
     /** A page that has been sent cannot be taken back, so nothing here may leave the query to DuckDB. */
-    Listing(Scan scan, Fragment fragment, List<Slice> slices) {
+    Listing(Scan scan, Fragment fragment, List<Slice> slices, long maxRows) {
+        this.rowsLeft = maxRows;
         this.outputs = fragment.outputs();
         this.slices = slices.iterator();
         this.worker = scan.worker(new Compiler(false), fragment.filter(), fragment.steps(), found);
     }
 
     @Override
-    public Results.@Nullable Part get() {
+    protected @Nullable Pieces computeNext() {
+        if (rowsLeft == 0) {
+            return endOfData();
+        }
         while (found.frames.isEmpty()) {
             if (reading != null) {
                 reading.release();
                 reading = null;
             }
             if (!slices.hasNext()) {
-                return null;
+                return endOfData();
             }
             reading = worker.run(slices.next(), Condition.ALWAYS);
         }
-        return Results.Part.of(found.frames.remove(), outputs);
+        Frame frame = found.frames.remove();
+        long[] wanted = frame.detach();
+        int[] rows = Bitmaps.rows(wanted);
+        if (rows.length > rowsLeft) {
+            Bitmaps.keepBetween(wanted, 0, rows[(int) rowsLeft]);
+        }
+        rowsLeft -= Math.min(rowsLeft, rows.length);
+        return new Pieces(frame, outputs);
     }
 }

@@ -14,6 +14,9 @@ import java.lang.foreign.MemorySegment;
 final class Membership extends BatchCondition {
     private static final int MAX_TABLE_BITS = 1 << 23;
 
+    /** If fewer than one row in this many is left, each is a cache miss. Reading them out lets those overlap. */
+    private static final int SPARSE = 16;
+
     private final Expression operand;
     private final boolean floats;
     private final ValueSet set;
@@ -50,17 +53,23 @@ final class Membership extends BatchCondition {
 
     /** Tests the values where they lie, or not at all where their bounds decide. False if they must be read out. */
     boolean keepStored(BlockColumn column, Selection rows) {
+        if (column instanceof IntegerColumn numbers && isDecided(numbers.min(), numbers.max(), rows)) {
+            rows.keepNulls(column.nulls(), false);
+            return true;
+        }
+        if ((long) rows.count() * SPARSE < column.rowCount()) {
+            return false;
+        }
         rows.keepNulls(column.nulls(), false);
         return switch (column) {
             case IntegerColumn numbers ->
-                isDecided(numbers.min(), numbers.max(), rows)
-                        || scan(
-                                numbers.values(),
-                                numbers.width(),
-                                numbers.base(),
-                                set.within(numbers.min(), numbers.max()),
-                                others.within(numbers.min(), numbers.max()),
-                                rows);
+                scan(
+                        numbers.values(),
+                        numbers.width(),
+                        numbers.base(),
+                        set.within(numbers.min(), numbers.max()),
+                        others.within(numbers.min(), numbers.max()),
+                        rows);
             case FloatColumn numbers -> keepFloats(numbers, rows);
             case BytesColumn _ -> false;
         };

@@ -13,6 +13,7 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,9 @@ final class NumberCompiler {
                     ? new FloatArithmetic.Bucket(value, bits.intValue())
                     : null;
         }
+        if (call.name().equals("width_bucket")) {
+            return widthBucket(call.arguments());
+        }
         RoundingMode rounding = ROUNDINGS.get(call.name());
         if (rounding != null) {
             return rounded(call, rounding);
@@ -192,6 +196,19 @@ final class NumberCompiler {
             return arithmetic(operator, /* left= */ right, /* right= */ left, limits);
         }
         return new IntegerArithmetic(operator, left, right, limits);
+    }
+
+    /** Of a double, between finite constants. */
+    private @Nullable Expression widthBucket(List<Scalar> arguments) {
+        return arguments.get(1) instanceof Constant(Double low, var _)
+                        && arguments.get(2) instanceof Constant(Double high, var _)
+                        && arguments.get(3) instanceof Constant(Integer count, var _)
+                        && Double.isFinite(high - low)
+                        && high - low != 0
+                        && count > 0
+                        && count < Integer.MAX_VALUE
+                ? new FloatArithmetic.WidthBucket(compiler.number(arguments.getFirst()), low, high, count)
+                : null;
     }
 
     /** The result's scale is the number of digits asked for, unless that is negative. */

@@ -1,15 +1,19 @@
 package io.minitable.sample.scan;
 
+import com.google.common.collect.Iterators;
 import io.minitable.engine.query.Requester;
+import io.minitable.protocol.RowBatch;
 import io.minitable.sample.block.Block;
-import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.Slice;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.tree.Scalar;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -120,16 +124,24 @@ final class Scan {
         return largest.sink;
     }
 
-    /** The outputs of the rows that some frames want, which stay as they are whatever becomes of the frames' sources. */
-    List<Results.Part> parts(List<Frame> frames, List<? extends Scalar> outputs) {
-        List<Results.Part> parts = new ArrayList<>();
-        for (Frame frame : frames) {
+    /**
+     * Writes out the rows that some frames want. It does so in parallel, as each row of a top list may lie in a compressed
+     * page of its own.
+     *
+     * @param related whether several frames may come from one block, whose sources only one thread may use
+     */
+    Iterator<RowBatch> write(List<Frame> frames, List<? extends Scalar> outputs, boolean related) {
+        Queue<RowBatch> written = new ConcurrentLinkedQueue<>();
+        Consumer<Frame> writer = frame -> new Pieces(frame, outputs).forEachRemaining(piece -> {
             checkpoint.run();
-            parts.add(Results.Part.of(frame, outputs));
-            memory.add(parts.getLast().columns().stream()
-                    .mapToLong(BlockColumn::sizeBytes)
-                    .sum());
+            memory.add(piece.getCells().size());
+            written.add(piece);
+        });
+        if (related) {
+            frames.forEach(writer);
+        } else {
+            pool.run(requester, frames, writer, () -> writer);
         }
-        return parts;
+        return Iterators.consumingIterator(written.iterator());
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.sample.scan;
 
+import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Requester;
@@ -15,10 +16,8 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,9 +141,8 @@ public final class ScanExecutor {
                 Scan.Worker<Sink> worker =
                         scan.worker(compiler, fragment.having(), List.of(), first == null ? all : first);
                 groups.frames().forEach(worker::run);
-                Deque<Results.Part> parts = new ArrayDeque<>(
-                        scan.parts(first == null ? List.copyOf(all.frames) : first.winners(), fragment.results()));
-                return new Results(fragment.results(), parts::poll, Long.MAX_VALUE, reused);
+                List<Frame> frames = first == null ? List.copyOf(all.frames) : first.winners();
+                return new Results(fragment.results(), scan.write(frames, fragment.results(), false), reused);
             } finally {
                 groups.trim();
             }
@@ -160,8 +158,8 @@ public final class ScanExecutor {
             var fragment = new Fragment(whole.filter(), steps, whole.outputs(), false, List.of(), List.of(), null);
             Fragment.Top top = whole.top();
             if (top == null || (top.order().isEmpty() && top.partition().isEmpty())) {
-                var rows = new Listing(scan, fragment, view.slices());
-                return new Results(whole.results(), rows, top == null ? Long.MAX_VALUE : top.count(), false);
+                var rows = new Listing(scan, fragment, view.slices(), top == null ? Long.MAX_VALUE : top.count());
+                return new Results(whole.results(), Iterators.concat(rows), false);
             }
             var shared = new TopRows.Shared(top, meaning);
             List<Slice> slices = largestFirst(view.slices());
@@ -172,12 +170,8 @@ public final class ScanExecutor {
             }
             TopRows first =
                     scan.run(fragment, slices, (compiler, rows) -> new TopRows(compiler, shared, rows), TopRows::merge);
-            Deque<Frame> winners = new ArrayDeque<>(first.winners());
-            return new Results(
-                    whole.results(),
-                    () -> winners.isEmpty() ? null : Results.Part.of(winners.remove(), whole.outputs()),
-                    Long.MAX_VALUE,
-                    false);
+            boolean related = !steps.stream().allMatch(Step.Filter.class::isInstance);
+            return new Results(whole.results(), scan.write(first.winners(), whole.outputs(), related), false);
         }
 
         @Override

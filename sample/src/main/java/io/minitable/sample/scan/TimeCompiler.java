@@ -13,6 +13,7 @@ import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.temporal.IsoFields;
+import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ final class TimeCompiler {
             case "date_bin" -> binned(first, second, arguments.getLast());
             case "to local", "to instant" ->
                 second instanceof Constant(String zone, var _)
+                                && ZoneRulesProvider.getAvailableZoneIds().contains(zone)
                         ? new ZoneShift(
                                 compiler.number(first),
                                 ZoneId.of(zone),

@@ -2,12 +2,14 @@ package io.minitable.sample.scan;
 
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sql.fragment.ValueCounts;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** How often each value occurs in each group, in one hash table for all the groups. */
 final class ValueTallies implements Accumulator {
     private static final long COUNT_BITS = 0xFFFF_FFFFL;
+    private static final int CACHED_WORDS = 1 << 15;
     private static final int MAX_WORDS = 1 << 29;
 
     private final long seed = ThreadLocalRandom.current().nextLong();
@@ -17,6 +19,10 @@ final class ValueTallies implements Accumulator {
     private long[] slots = new long[32];
 
     private int taken;
+
+    /** Gives a use to the loads that bring a batch's slots into the cache side by side, as Java cannot prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
 
     /** The entries in order of group, made for the results and dropped by {@link #forgetResults}. */
     private @Nullable ByGroup sorted;
@@ -47,18 +53,33 @@ final class ValueTallies implements Accumulator {
 
     private void add(Updates rows, long[] values, long sign) {
         int[] groups = rows.groups();
-        for (int i = 0, count = rows.count(); i < count; i++) {
-            add(groups[i], floats ? Domain.order(values[i]) : values[i], sign);
+        int count = rows.count();
+        long[] codes =
+                floats ? Arrays.stream(values, 0, count).map(Domain::order).toArray() : values;
+        fetch(groups, codes, count);
+        for (int i = 0; i < count; i++) {
+            add(groups[i], codes[i], sign);
         }
+    }
+
+    private void fetch(int[] groups, long[] values, int count) {
+        long[] table = slots;
+        long sum = 0;
+        for (int i = 0; table.length > CACHED_WORDS && i < count; i++) {
+            sum += table[hash(groups[i], values[i]) & (table.length - 2)];
+        }
+        fetched += sum;
+    }
+
+    private int hash(int group, long value) {
+        return (int) (GroupTable.mix((value ^ seed) + group * seed) >>> Integer.SIZE);
     }
 
     private void add(int group, long value, long count) {
         long[] table = slots;
         long tag = (long) (group + 1) << Integer.SIZE;
         int mask = table.length - 2;
-        for (int slot = (int) (GroupTable.mix((value ^ seed) + group * seed) >>> Integer.SIZE) & mask;
-                ;
-                slot = (slot + 2) & mask) {
+        for (int slot = hash(group, value) & mask; ; slot = (slot + 2) & mask) {
             long entry = table[slot + 1];
             if (table[slot] == value && (entry & ~COUNT_BITS) == tag) {
                 if ((entry & COUNT_BITS) + count > COUNT_BITS) {
@@ -95,11 +116,23 @@ final class ValueTallies implements Accumulator {
     }
 
     private void addAll(long[] entries, int @Nullable [] into) {
-        for (int slot = 0; slot < entries.length; slot += 2) {
-            long count = entries[slot + 1] & COUNT_BITS;
-            if (count != 0) {
-                int group = groupAt(entries, slot);
-                add(into == null ? group : into[group], entries[slot], count);
+        int[] groups = new int[Selection.BATCH_ROWS];
+        long[] values = new long[groups.length];
+        long[] counts = new long[groups.length];
+        for (int slot = 0; slot < entries.length; ) {
+            int found = 0;
+            for (; slot < entries.length && found < groups.length; slot += 2) {
+                groups[found] = groupAt(entries, slot);
+                values[found] = entries[slot];
+                counts[found] = entries[slot + 1] & COUNT_BITS;
+                found += Long.signum(counts[found]);
+            }
+            for (int i = 0; into != null && i < found; i++) {
+                groups[i] = into[groups[i]];
+            }
+            fetch(groups, values, found);
+            for (int i = 0; i < found; i++) {
+                add(groups[i], values[i], counts[i]);
             }
         }
     }
@@ -115,16 +148,18 @@ final class ValueTallies implements Accumulator {
 
     @Override
     public BlockColumn column(int from, int count, long[] nulls) {
-        if (sorted == null) {
-            sorted = sort();
-        }
-        ByGroup entries = sorted;
+        ByGroup entries = sorted();
         return ResultColumns.strings(
                 from,
                 count,
                 nulls,
                 group -> ValueCounts.encode(
                         entries.values, entries.counts, entries.starts[group], entries.starts[group + 1]));
+    }
+
+    private synchronized ByGroup sorted() {
+        sorted = sorted == null ? sort() : sorted;
+        return sorted;
     }
 
     private ByGroup sort() {
@@ -147,7 +182,7 @@ final class ValueTallies implements Accumulator {
         return entries;
     }
 
-    void forgetResults() {
+    synchronized void forgetResults() {
         sorted = null;
     }
 

@@ -91,6 +91,7 @@ final class RandomScalars {
             case 1 -> call("case", condition(1), column, condition(0), constantFor(column), constantFor(column));
             case 2 -> condition(1);
             case 3 -> ofTime();
+            case 4 -> call("/", column(oneOf("small", "whole", "big")), Scalars.integer(50));
             default -> column;
         };
     }
@@ -156,6 +157,12 @@ final class RandomScalars {
                 oneOf(
                         call(oneOf("least", "greatest"), cast(column("small"), SqlType.INTEGER), column("whole")),
                         call(oneOf("round", "trunc"), column("price"), Scalars.integer(oneOf(0, 1, 5))),
+                        call(
+                                "width_bucket",
+                                cast(left, SqlType.DOUBLE),
+                                new Constant(oneOf(-3.0, 90.0), SqlType.DOUBLE),
+                                new Constant(50.0, SqlType.DOUBLE),
+                                Scalars.integer(7)),
                         PlanFunction.VALUE_BUCKET.call(SqlType.BIGINT, left, Scalars.integer(oneOf(30, 45))));
         };
     }
@@ -217,7 +224,8 @@ final class RandomScalars {
                         List.of(
                                 cast(column("whole"), SqlType.DOUBLE),
                                 cast(column(oneOf("whole", "small")), SqlType.DOUBLE)),
-                        filter);
+                        // Huge terms that cancel leave only the noise of their rounding.
+                        call("<", column("wildness"), new Constant((short) RandomTable.WILDEST, SqlType.SMALLINT)));
             default ->
                 new PartialAggregate(
                         Function.VALUE_COUNTS, List.of(oneOf(column("small"), column("big"), measure)), filter);

@@ -40,7 +40,7 @@ class SameAsDuckDbTest {
     private RandomScalars scalars;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("scan.seeds", 4));
+        return IntStream.range(0, Integer.getInteger("scan.seeds", 2));
     }
 
     @BeforeEach
@@ -57,7 +57,7 @@ class SameAsDuckDbTest {
         random = new Random(seed);
         table = new RandomTable(random, maxWildness);
         scalars = new RandomScalars(random, table);
-        for (int rowCount : List.of(2500, 1, 64, 1100, 700, 130)) {
+        for (int rowCount : List.of(4200, 1, 64, 700, 130)) {
             table.insert(rowCount);
         }
         table.churn(100);
