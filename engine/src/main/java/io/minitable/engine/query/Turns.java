@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  *       loads leave. So one user takes half of the room at most, two take a third each, and some is left for a newcomer.
  *   <li>Of the users who may begin a query, the one with the least load goes first. Each user's go in order.
  *   <li>A query that is known to be dear weighs more than 1. It takes no seat, and a user's dear queries take a third of
- *       the room at most, so they hold up no others.
+ *       the room at most. While some wait, the user may have only a few others running, which could be dear too.
  * </ul>
  */
 public final class Turns {
+    private static final int BESIDE_WAITING_DEAR = 3;
+
     private final int seats;
     private final long seatNanos;
     private final int room;
@@ -209,6 +211,7 @@ public final class Turns {
         if (!user.dear.isEmpty() && user.dearLoad < free && user.dearLoad + user.dear.getFirst().weight <= heaviest()) {
             return user.dear.getFirst();
         }
-        return !user.ordinary.isEmpty() && user.load < free && seated.size() < seats ? user.ordinary.getFirst() : null;
+        boolean hasRoom = user.load < free && (user.dear.isEmpty() || user.load - user.dearLoad < BESIDE_WAITING_DEAR);
+        return hasRoom && !user.ordinary.isEmpty() && seated.size() < seats ? user.ordinary.getFirst() : null;
     }
 }

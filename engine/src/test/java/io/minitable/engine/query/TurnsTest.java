@@ -72,10 +72,13 @@ class TurnsTest {
     }
 
     @Test
-    void dearQueriesRunFewAtATimeAndHoldUpNoOthers() {
+    void dearQueriesRunFewAtATimeBesideAFewOthersOfTheirUser() {
         List<Turn> dear = request("ann", 4, 10);
         assertThat(begun(dear)).isEqualTo(2);
-        assertThat(begun(request("ann", 1, 4))).isEqualTo(4);
+        List<Turn> ordinary = request("ann", 1, 10);
+        letAnHourPass();
+        assertThat(begun(ordinary)).isEqualTo(3);
+        assertThat(begun(request("bob", 1, 4))).isEqualTo(4);
         dear.getFirst().close();
         assertThat(begun(dear)).isEqualTo(3);
     }

@@ -88,9 +88,10 @@ final class SampleAttempts {
 
     /** The view's test of freshness is run every few milliseconds while shards work. */
     private SampleView notingCrowd(SampleView view) {
-        return new SampleView(view.reading(), view.watermark(), view.giveUpNanos(), view.requester(), () -> {
-            crowd.accumulateAndGet(turns.slowLoad(), Math::max);
-            view.requireFresh().run();
-        });
+        return new SampleView(
+                view.reading(), view.watermark(), view.giveUpNanos(), view.requester(), weight > 1, () -> {
+                    crowd.accumulateAndGet(turns.slowLoad(), Math::max);
+                    view.requireFresh().run();
+                });
     }
 }

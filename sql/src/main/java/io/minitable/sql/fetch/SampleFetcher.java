@@ -174,7 +174,7 @@ public final class SampleFetcher {
             replicas.sort(Comparator.comparingLong(NodeRef::getId));
             Collections.rotate(
                     replicas,
-                    query.getAggregated()
+                    query.getAggregated() && !view.isDear()
                             ? new SplittableRandom(shape).nextInt() + partNumber
                             : ThreadLocalRandom.current().nextInt());
             Map<Boolean, List<NodeRef>> doubtful = replicas.stream()

@@ -15,10 +15,16 @@ import java.util.stream.IntStream;
  * The samples as one attempt at a query sees them.
  *
  * @param giveUpNanos when, on {@link System#nanoTime}, a shard that is still silent counts as unreachable
+ * @param isDear whether an earlier attempt took too long, so that no replica can have kept its work
  * @param requireFresh throws once the answer would be refused as stale, so that no server works on for nothing
  */
 public record SampleView(
-        WatermarkReading reading, long watermark, long giveUpNanos, Requester requester, Runnable requireFresh) {
+        WatermarkReading reading,
+        long watermark,
+        long giveUpNanos,
+        Requester requester,
+        boolean isDear,
+        Runnable requireFresh) {
     /** The part of a key range that one shard holds. */
     public record Part(ShardDescriptor shard, KeyRange keys) {}
 
