@@ -24,8 +24,8 @@ import org.duckdb.DuckDBTableFunctionInitInfo;
 import org.duckdb.DuckDBWritableVector;
 
 /**
- * Computes expressions over vectors. A plan reads them through a table function whose argument is its session's number,
- * so it can be kept and run on other vectors of the same types.
+ * Computes expressions over vectors. A statement reads them through a table function whose argument is its session's
+ * number, so it can be kept and run on other vectors of the same types. That saves parsing; DuckDB binds it at every run.
  */
 public final class VectorScans {
     private static final String FUNCTION = "minitable_vectors";

@@ -33,10 +33,10 @@ final class Evaluator {
     /** How often a query that waits for another's work looks whether it was cancelled. */
     static final Duration WAIT_STEP = Duration.ofMillis(20);
 
-    /** Enough that a call's own cost is small, and too little to be a huge object on the heap. */
-    private static final int CALL_BYTES = 400 << 10;
+    /** A call by itself costs as much as several thousand short strings do. */
+    private static final int CALL_BYTES = 2 << 20;
 
-    private static final int MAX_CALL_ROWS = 32 << 10;
+    private static final int MAX_CALL_ROWS = 64 << 10;
 
     /** With the largest values that a row may have, a call overshoots its size by this many megabytes. */
     private static final int STEP_ROWS = 16;

@@ -3,6 +3,7 @@ package io.minitable.sample.derive;
 import com.google.common.math.LongMath;
 import io.minitable.core.Micros;
 import io.minitable.sql.function.Quotient;
+import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
@@ -97,8 +98,8 @@ record Grain(long ancient, long modern, long modernFrom) {
             Scalar last = arguments.getLast();
             return switch (call.name()) {
                 case "date_trunc", "extract" ->
-                    isTime(last.type()) && first instanceof Constant(String field, var _)
-                            ? of(last, field.equalsIgnoreCase("epoch") ? needed : unitOf(call.name(), field))
+                    isTime(last.type())
+                            ? of(last, unitOf(call.name(), TimeFields.field(first), needed))
                             : ofAll(arguments);
                 case "date_bin" ->
                     first instanceof Constant(Interval stride, var _)
@@ -191,8 +192,9 @@ record Grain(long ancient, long modern, long modernFrom) {
                 : time;
     }
 
-    private static long unitOf(String function, String field) {
-        return switch (field.toLowerCase(Locale.ROOT).replaceFirst("(?<=..)s$", "")) {
+    private static long unitOf(String function, String field, long needed) {
+        return switch (field) {
+ case "epoch" -> needed;
             case "second" -> function.equals("extract") ? 1 : SECOND;
             case "minute" -> MINUTE;
             case "hour" -> HOUR;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers rows of a column into one vector for the engine after another. */
 final class InputVector {
+    /** The text grows in long steps up to this size. */
+    private static final int MAX_SPARE_BYTES = 9 << 18;
+
     private final Carrier carrier;
     private final BlockColumn column;
     private final BytesColumn.@Nullable Reader cells;
@@ -94,7 +97,8 @@ final class InputVector {
 
     private void addText(byte[] source, int offset, int length) {
         if (textBytes + length > text.length) {
-            text = Arrays.copyOf(text, Math.max(4096, 2 * (textBytes + length)));
+            int needed = textBytes + length;
+            text = Arrays.copyOf(text, Math.max(2 * needed, Math.min(8 * needed, MAX_SPARE_BYTES)));
         }
         System.arraycopy(source, offset, text, textBytes, length);
         textBytes += length;
