@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +89,7 @@ final class BlockResult implements DerivedCache.Entry {
             }
             // Threads would queue for the shared dictionary at every row.
             var distinct = new Dictionary(new ArenaMemory(arena));
-            Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct);
+            Outcomes outcomes = evaluate(inputs, added, distinct, evaluator, arena);
             long[] rows = old == null ? Bitmaps.none(rowCount) : old.rows.clone();
             Arrays.stream(added).forEach(row -> Bitmaps.set(rows, row));
             Map<Integer, MinitableException> failures = new HashMap<>(old == null ? Map.of() : old.failures);
@@ -102,6 +103,15 @@ final class BlockResult implements DerivedCache.Entry {
         } finally {
             extending.unlock();
         }
+    }
+
+    private Outcomes evaluate(List<BlockColumn> inputs, int[] rows, Dictionary strings, Evaluator evaluator, Arena arena) {
+        if (derivation.prefix.isEmpty()) {
+            return evaluator.evaluate(derivation, inputs, rows, strings);
+        }
+        TextPrefix.Distinct cut = derivation.prefix.get().distinct((BytesColumn) inputs.getFirst(), rows, arena);
+        int[] all = IntStream.range(0, cut.prefixes().rowCount()).toArray();
+        return evaluator.evaluate(derivation, List.of(cut.prefixes()), all, strings).at(cut.rows());
     }
 
     private boolean isPlain(@Nullable Known old, int addedRows, Dictionary distinct) {
@@ -165,20 +175,5 @@ final class BlockResult implements DerivedCache.Entry {
                 : found.column.sizeBytes()
                         + (long) Long.BYTES * found.rows.length
                         + (long) BYTES_A_FAILURE * found.failures.size();
-    }
-
-    private record ArenaMemory(Arena arena) implements Memory {
-        @Override
-        public MemorySegment allocate(long bytes) {
-            return arena.allocate(bytes, Long.BYTES);
-        }
-
-        @Override
-        public void free(MemorySegment segment) {}
-
-        @Override
-        public boolean hasRoom() {
-            return true;
-        }
     }
 }

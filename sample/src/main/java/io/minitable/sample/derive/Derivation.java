@@ -29,6 +29,7 @@ final class Derivation implements DerivedCache.Entry {
     final Carrier result;
     final String sql;
     final Optional<LikePattern> like;
+    final Optional<TextPrefix> prefix;
     final Dictionary strings = new Dictionary(Memory.COLLECTED);
 
     Derivation(Scalar expression) {
@@ -42,6 +43,7 @@ final class Derivation implements DerivedCache.Entry {
                 variables.stream().map(input -> Grain.of(expression, input)).toList();
         this.result = Carrier.of(expression.type());
         this.like = LikePattern.of(expression);
+        this.prefix = TextPrefix.of(expression);
         this.sql = result.packed(DuckDbSql.scalar(expression, variable -> {
             int position = variables.indexOf(variable);
             return inputs.get(position).unpacked("p" + position);

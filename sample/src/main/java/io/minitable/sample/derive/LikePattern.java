@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
@@ -19,7 +20,7 @@ import java.util.Optional;
  * A {@code LIKE} of a column whose only wildcard is {@code %}, matched on UTF-8 bytes. Sending the text to the engine
  * would cost several times as much as the search, and each new word that is searched for would pay that again.
  *
- * <p>It takes {@code ILIKE}, and {@code LIKE} of {@code lower}, if the pattern is ASCII. Only two other characters have
+ * <p>{@code strpos(text, constant) > 0} is such a pattern. It takes {@code ILIKE}, and {@code LIKE} of {@code lower}, if the pattern is ASCII. Only two other characters have
  * an ASCII letter as their lower case.
  */
 final class LikePattern {
@@ -37,6 +38,15 @@ final class LikePattern {
     }
 
     static Optional<LikePattern> of(Scalar expression) {
+        if (expression instanceof Call(String test, List<Scalar> operands, var _)
+                && test.equals(">")
+                && operands.getLast().equals(Scalars.integer(0))
+                && operands.getFirst() instanceof Call(String function, List<Scalar> arguments, var _)
+                && function.equals("strpos")
+                && arguments.getLast() instanceof Constant(String sought, var _)) {
+            Constant pattern = Constant.text("%" + sought.replaceAll("[%_\\\\]", "\\\\$0") + "%");
+            return of(new Call("~~", List.of(arguments.getFirst(), pattern), expression.type()));
+        }
         if (!(expression instanceof Call(String name, List<Scalar> arguments, var _)
                 && (name.equals("~~") || name.equals("~~*"))
                 && arguments.getLast() instanceof Constant(String pattern, var _))) {
@@ -55,7 +65,7 @@ final class LikePattern {
                 : Optional.empty();
     }
 
-    private static boolean isColumn(Scalar text) {
+    static boolean isColumn(Scalar text) {
         Scalar bare = text instanceof Cast cast && cast.type().is(PgType.TEXT) ? cast.value() : text;
         return bare instanceof Variable
                 && (bare.type().is(PgType.TEXT) || bare.type().is(PgType.VARCHAR));

@@ -32,6 +32,22 @@ final class Outcomes {
         this.strings = strings;
     }
 
+    /** The outcomes at these positions. */
+    Outcomes at(int[] positions) {
+        var chosen = new Outcomes(positions.length, carrier, strings);
+        for (int i = 0; i < positions.length; i++) {
+            chosen.words[i] = words[positions[i]];
+            if (nulls.get(positions[i])) {
+                chosen.nulls.set(i);
+                MinitableException failure = failures.get(positions[i]);
+                if (failure != null) {
+                    chosen.failures.put(i, failure);
+                }
+            }
+        }
+        return chosen;
+    }
+
     int stringBytes() {
         return strings.valueBytes();
     }

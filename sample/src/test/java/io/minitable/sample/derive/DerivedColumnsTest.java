@@ -53,6 +53,16 @@ class DerivedColumnsTest {
             split_part(url, '?', 1)
             regexp_replace(url, '[0-9]+', ':id', 'g')
             strpos(url, '?') > 0
+            strpos(lower(url), 'a_b') > 0
+            strpos(url, 'a\\b') > 0
+            strpos(url, '0%') > 0
+            strpos(url, '') > 0
+            coalesce(upper(split_part(url, '/', 2)), 'none')
+            split_part(url, 'aa', 2)
+            split_part(url, '例', 3)
+            split_part(url, '/', -1)
+            split_part(url, '/', 2) || split_part(url, '/', 3)
+            split_part(url, '/', 2) || url
             url > host
             substring(url FROM '/([a-z]+)/')
             length(url)::real
@@ -182,6 +192,8 @@ class DerivedColumnsTest {
             strings = {
                 "meta::jsonb ->> 'server'",
                 "to_char(at, 'YYYY-MM')",
+                "upper(split_part(url, '/', 2))",
+                "strpos(lower(url), '?') > 0",
                 "to_char(date_trunc('hour', at), 'HH24')",
                 "to_timestamp(floor(extract(epoch FROM at) / 600) * 600)",
                 "to_char(day, 'YYYY') || flag"
