@@ -24,11 +24,14 @@ the dictionaries' cost over few rows, and include some of the JIT compiler's wor
 | `url_key LIKE '%price%'` | by block, matched in Java | 95 | 150 + 0 | 0.04 |
 | `lower(url_key) LIKE '%price%'` | the same | 125 | 235 + 0 | 0.05 |
 | `url_key LIKE '%pr_ce%'` | by block | 130 | 210 + 230 | 0.03 |
-| `split_part(url_key, '.', 1)` | by block | 180 | 300 + 370 | 0.05 |
+| `strpos(lower(url_key), '?') > 0` | by block, matched in Java | 120 | 180 + 0 | 0.08 |
+| `split_part(url_key, '.', 1)` | by block, from distinct starts | 160 | 190 + 80 | 0.3 |
+| `split_part(url_key, '?', 1)`, whose results are unique | by block | 110 | 1,010 + 430 | 0.03 |
 
-The 200 scattered rows of a block that a repeated panel asks for take 6 to 9 µs from a table and under 1 µs from a block's column.
+The 200 scattered rows of a block that a repeated panel asks for take 6 to 9 µs from a table and about 1 µs from a block's column.
 
-**The aim of 1.5 times DuckDB's CPU on first use is missed for cheap functions of unique text**, which take 3.5 to 4 times.
+**The aim of 1.5 times DuckDB's CPU on first use is missed for cheap functions of unique text**, which take 3.5 to 4 times,
+and 13 times if their results are unique too, since those are hashed to find that out.
 Decompressing the pages and moving them is already more than DuckDB's whole scan.
 
 ## What each change gained
@@ -38,6 +41,8 @@ Decompressing the pages and moving them is already more than DuckDB's whole scan
 | Match plain `LIKE` on bytes, against the nearest pattern that goes to the worker | 250 + 820 | 150 + 0 |
 | An engine of one thread for these calls: CPU of a call of one row, in one process | 1,100 to 2,000 µs | 230 to 480 µs |
 | Calls of 2 MB instead of 400 kB: the worker's part of `LIKE '%pr_ce%'`, and of `split_part` | 450, 740 | 245, 370 |
+| Send only the distinct starts of a text that is split: `split_part(url_key, '.', 1)` | 300 + 370 | 190 + 80 |
+| Take `strpos(…) > 0` as a `LIKE` (the figure before is from before the two changes to calls) | 240 + 930 | 180 + 0 |
 | One method for each loop over a column, and NULLs without branches (made together): later uses of `ln(word_count)` | 22 to 28 | 9.5 |
 
 ## Decisions

@@ -7,11 +7,9 @@ import io.minitable.sample.block.ByteValues;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.Form;
-import io.minitable.sample.block.Memory;
 import io.minitable.sample.block.PlainColumn;
 import io.minitable.sample.scan.Computed;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -105,13 +103,16 @@ final class BlockResult implements DerivedCache.Entry {
         }
     }
 
-    private Outcomes evaluate(List<BlockColumn> inputs, int[] rows, Dictionary strings, Evaluator evaluator, Arena arena) {
+    private Outcomes evaluate(
+            List<BlockColumn> inputs, int[] rows, Dictionary strings, Evaluator evaluator, Arena arena) {
         if (derivation.prefix.isEmpty()) {
             return evaluator.evaluate(derivation, inputs, rows, strings);
         }
         TextPrefix.Distinct cut = derivation.prefix.get().distinct((BytesColumn) inputs.getFirst(), rows, arena);
         int[] all = IntStream.range(0, cut.prefixes().rowCount()).toArray();
-        return evaluator.evaluate(derivation, List.of(cut.prefixes()), all, strings).at(cut.rows());
+        return evaluator
+                .evaluate(derivation, List.of(cut.prefixes()), all, strings)
+                .at(cut.rows());
     }
 
     private boolean isPlain(@Nullable Known old, int addedRows, Dictionary distinct) {

@@ -194,7 +194,7 @@ record Grain(long ancient, long modern, long modernFrom) {
 
     private static long unitOf(String function, String field, long needed) {
         return switch (field) {
- case "epoch" -> needed;
+            case "epoch" -> needed;
             case "second" -> function.equals("extract") ? 1 : SECOND;
             case "minute" -> MINUTE;
             case "hour" -> HOUR;

@@ -53,7 +53,9 @@ final class TextPrefix {
     /** Adds each variable, or the {@code split_part} of it. */
     private static void addUses(Scalar part, Set<Scalar> uses) {
         if (part instanceof Variable
-                || (part instanceof Call call && call.name().equals("split_part") && LikePattern.isColumn(call.arguments().getFirst()))) {
+                || (part instanceof Call call
+                        && call.name().equals("split_part")
+                        && LikePattern.isColumn(call.arguments().getFirst()))) {
             uses.add(part);
         } else {
             part.children().forEach(child -> addUses(child, uses));
@@ -69,7 +71,8 @@ final class TextPrefix {
                 codes[i] = -1;
             } else {
                 cells.seek(rows[i]);
-                codes[i] = prefixes.add(cells.bytes(), cells.offset(), lengthIn(cells.bytes(), cells.offset(), cells.length()));
+                codes[i] = prefixes.add(
+                        cells.bytes(), cells.offset(), lengthIn(cells.bytes(), cells.offset(), cells.length()));
             }
         }
         int nullRow = prefixes.size();
@@ -83,7 +86,8 @@ final class TextPrefix {
     private int lengthIn(byte[] text, int offset, int length) {
         int left = occurrences;
         for (int at = offset; at + delimiter.length <= offset + length; ) {
-            if (text[at] == delimiter[0] && Arrays.equals(text, at, at + delimiter.length, delimiter, 0, delimiter.length)) {
+            if (text[at] == delimiter[0]
+                    && Arrays.equals(text, at, at + delimiter.length, delimiter, 0, delimiter.length)) {
                 at += delimiter.length;
                 if (--left == 0) {
                     return at - offset;
