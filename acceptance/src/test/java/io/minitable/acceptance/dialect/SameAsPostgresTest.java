@@ -76,7 +76,7 @@ class SameAsPostgresTest {
     static void loadTheSameRows() throws IOException, SQLException {
         assumeTrue(Postgres.isInstalled(), "run .ci/install-postgres");
         postgres = new Postgres();
-        cluster = TestCluster.start(3, 2, Map.of());
+        cluster = TestCluster.start(3, 2, Map.of("gateway.two_round_rows", "0"));
         try (Connection reference = postgres.connect();
                 Connection minitable = cluster.connect()) {
             execute(reference, lines("tables"));
@@ -94,6 +94,7 @@ class SameAsPostgresTest {
             execute(reference, List.of("create schema sampled"));
             for (String table : SAMPLED_TABLES) {
                 copy(reference, "select * from " + table, minitable, table);
+                splitInThree(minitable, table);
                 cluster.createSamples(table, "100%");
                 execute(reference, List.of("create table sampled." + table + " (like " + table + " including all)"));
                 copy(minitable, Reading.TABLESAMPLE.adapt("select * from " + table), reference, "sampled." + table);
@@ -103,6 +104,17 @@ class SameAsPostgresTest {
                             .getFirst()))
                     .isBetween(1100L, 1300L);
         }
+    }
+
+    /** At the first key column of the rows a third and two thirds of the way, if the table has any. */
+    private static void splitInThree(Connection minitable, String table) throws SQLException {
+        List<List<String>> rows = TestCluster.query(minitable, "select * from " + table + " order by 1");
+        for (int third = 1; third < 3 && !rows.isEmpty(); third++) {
+            String key = rows.get(rows.size() * third / 3).getFirst();
+            execute(minitable, List.of("call minitable.split_shard('%s', '%s')".formatted(table, key)));
+        }
+        assertThat(TestCluster.query(minitable, "select 1 from minitable.shards where table_name = '" + table + "'"))
+                .hasSize(rows.isEmpty() ? 1 : 3);
     }
 
     @AfterAll

@@ -1,5 +1,5 @@
 /**
- * What sample servers and tablet servers share to answer partial queries: their SQL, and the host that admits, runs,
+ * What sample servers and tablet servers share to answer partial queries: the host that admits, runs,
  * pages and cancels them.
  *
  * <p>Invariants: whatever a query holds is released exactly once, however it ends, and slow queries do not keep quick
