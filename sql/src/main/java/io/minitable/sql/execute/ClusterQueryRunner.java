@@ -24,6 +24,8 @@ import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.fetch.SourceReader;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.fetch.TailFetcher;
+import io.minitable.sql.fragment.ConstantFolder;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.gather.Rounds;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
@@ -48,6 +50,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final long maxDimensionRows;
     private final TailFetcher tailFetcher;
     private final Admission admission;
+    private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
     private final Counter retries;
 
@@ -110,7 +113,12 @@ public final class ClusterQueryRunner implements QueryRunner {
                             tails,
                             read -> samples.fetch(read, view, context.cancellation()),
                             plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
-            return answer(informed, view, execution, context);
+            try {
+                return answer(informed, view, execution, context);
+            } catch (Rounds.NoRoom _) {
+                execution.closeFeeds();
+                return answer(informed.withoutRoom(), view, execution, context);
+            }
         });
     }
 
@@ -217,8 +225,14 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
+        Fragment folded = constants.fold(
+                read.fragment(),
+                query -> engines.start(cancellation, local -> Surveyor.run(new Plan(List.of(), query), local))
+                        .getFirst());
         return new Rounds(twoRoundRows, round -> samples.fetch(round, view, cancellation))
-                .fetch(read, view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));
+                .fetch(
+                        read.with(folded),
+                        view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));
     }
 
     @Override

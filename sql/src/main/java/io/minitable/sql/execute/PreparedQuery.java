@@ -25,7 +25,9 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -103,7 +105,7 @@ record PreparedQuery(
 
     /** The plan at this watermark. */
     Plan plan(@Nullable Long watermark) {
-        return plan(watermark, true);
+        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, this::originOf);
     }
 
     /** A plan that does more beside the rows by computing some sides first, if there is one. */
@@ -111,19 +113,24 @@ record PreparedQuery(
         return BroadcastJoins.plan(
                 fill(digits.relation(), "minitable_watermark", watermark),
                 variables,
-                scan -> originOf(scan, true),
+                this::originOf,
                 origins.dimensions());
     }
 
-    /** {@code hasRoom} is false once an earlier plan's summaries have proved too large for memory. */
-    Plan plan(@Nullable Long watermark, boolean hasRoom) {
-        return Plan.of(
-                fill(digits.relation(), "minitable_watermark", watermark), variables, scan -> originOf(scan, hasRoom));
+    /** The query for when its summaries have proved too large for memory. */
+    PreparedQuery withoutRoom() {
+        Map<Scan, Origin> cramped = new LinkedHashMap<>(origins.byScan());
+        cramped.replaceAll((_, origin) -> origin instanceof Origin.Sample sample
+                ? new Origin.Sample(sample.rate(), sample.parts(), false)
+                : origin);
+        return new PreparedQuery(
+                estimates, digits, variables, new Origins(cramped, origins.dimensions()), columns, withFindings);
     }
 
-    private Origin originOf(Scan scan, boolean hasRoom) {
+    private Origin originOf(Scan scan) {
         return origins.of(scan) instanceof Origin.Sample sample
-                ? new Origin.Sample(sample.rate(), estimates.splitScans().contains(scan) ? Probe.PARTS : 1, hasRoom)
+                ? new Origin.Sample(
+                        sample.rate(), estimates.splitScans().contains(scan) ? Probe.PARTS : 1, sample.hasRoom())
                 : origins.of(scan);
     }
 

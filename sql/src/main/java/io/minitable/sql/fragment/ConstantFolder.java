@@ -4,21 +4,27 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.function.Allowance;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the constant parts of fragments once, at the gateway. Shards can then skip blocks by a bound such as {@code
@@ -40,9 +46,9 @@ public final class ConstantFolder {
      * The fragment, with what is constant in it computed. If that fails it is left to the servers, since it may lie in a
      * branch that no row takes.
      *
-     * @param engine gives the values of expressions, as {@link Constant constants}
+     * @param engine gives the one row of a query that reads no table, in the engine's forms
      */
-    public Fragment fold(Fragment fragment, UnaryOperator<List<Scalar>> engine) {
+    public Fragment fold(Fragment fragment, Function<Relation, @Nullable Object[]> engine) {
         Map<Scalar, Scalar> values = new HashMap<>();
         Set<Scalar> unknown = new LinkedHashSet<>();
         fragment.scalars()
@@ -62,12 +68,21 @@ public final class ConstantFolder {
                 folded.filter().stream().filter(condition -> !isTrue(condition)).toList());
     }
 
-    private Map<Scalar, Scalar> computed(List<Scalar> expressions, UnaryOperator<List<Scalar>> engine) {
+    private Map<Scalar, Scalar> computed(List<Scalar> expressions, Function<Relation, @Nullable Object[]> engine) {
         Map<Scalar, Scalar> values = new HashMap<>();
+        var variables = new Variables();
         try {
-            // The round trip refuses what a message cannot carry, such as an infinite time.
-            List<Scalar> constants = Expressions.decode(Expressions.encode(engine.apply(expressions)));
-            IntStream.range(0, constants.size()).forEach(i -> values.put(expressions.get(i), constants.get(i)));
+            var row = engine.apply(new Project(
+                    Values.ONE_ROW,
+                    expressions.stream()
+                            .map(value -> variables.bind("value", value))
+                            .toList()));
+            for (int i = 0; i < row.length; i++) {
+                Constant value =
+                        EngineValues.exactConstant(row[i], expressions.get(i).type());
+                // The round trip refuses what a message cannot carry, such as an infinite time.
+                values.put(expressions.get(i), Expressions.decode(Expressions.encode(value)));
+            }
         } catch (MinitableException failure) {
             if (!failure.state().isDataException()
                     && !failure.is(SqlState.LIMIT_EXCEEDED)

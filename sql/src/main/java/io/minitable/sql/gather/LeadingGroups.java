@@ -150,6 +150,12 @@ final class LeadingGroups {
         if (wanted.merge() != Merge.SUM || share <= (total.type().isInteger() ? 1 : 0) || (isExact && share > 1e15)) {
             return Optional.empty();
         }
+        // If totals fall as one over the rank, too many groups have the share, and the round would be wasted.
+        if (leaders.ceilings.entrySet().stream()
+                .anyMatch(last ->
+                        last.getValue() * leaders.rowCounts.getOrDefault(last.getKey(), 0) > share * MAX_LEADERS)) {
+            return Optional.empty();
+        }
         Object least = isExact
                 ? Folding.number(
                         BigDecimal.valueOf(share).setScale(total.type().scale(), RoundingMode.FLOOR), total.type())

@@ -7,7 +7,6 @@ import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
@@ -42,17 +41,20 @@ public record Rounds(int fewRows, Function<Read.Partial, Feed> shards) {
             case Gathering.Summarized summarized -> {
                 try (var summarizer = new Summarizer(read.fragment(), summarized, ask)) {
                     yield summarizer.fetch(isSmall ? OptionalInt.empty() : OptionalInt.of(fewRows));
+                } catch (MinitableException failure) {
+                    throw failure.is(SqlState.LIMIT_EXCEEDED) || failure.is(SqlState.OUT_OF_MEMORY)
+                            ? new NoRoom(failure)
+                            : failure;
                 }
             }
         };
     }
 
-    /** Whether a failure may be cured by planning the query again, without summaries. */
-    public static boolean lackedRoom(Plan plan, MinitableException failure) {
-        return (failure.is(SqlState.LIMIT_EXCEEDED) || failure.is(SqlState.OUT_OF_MEMORY))
-                && plan.reads().stream()
-                        .anyMatch(read -> read instanceof Read.Partial partial
-                                && partial.gathering() instanceof Gathering.Summarized);
+    /** The states of a read were too large for a shard or for the gateway. A plan without summaries may do. */
+    public static final class NoRoom extends MinitableException {
+        NoRoom(MinitableException cause) {
+            super(cause.state(), cause.getMessage(), cause.hint());
+        }
     }
 
     static List<SqlType> types(Fragment fragment) {

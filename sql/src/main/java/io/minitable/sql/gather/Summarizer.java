@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fetch.Feed;
+import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.GroupKeys;
 import io.minitable.sql.plan.Summary;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +48,9 @@ final class Summarizer implements AutoCloseable {
 
     private static final int STATE_GROWTH = 3;
     private static final int FEW_ROWS_TO_CROWDED = 10;
+    /** A larger limit is mostly a guard that cuts nothing, and is not worth a scan of its own. */
+    private static final int MOST_LEADERS = 100;
+
     private static final int CHUNK_ROWS = 10_000;
 
     private final Gathering.Summarized wanted;
@@ -86,14 +93,15 @@ final class Summarizer implements AutoCloseable {
     /** The read's rows. {@code fewRows} is empty if the sample is too small for rounds to pay. */
     Feed fetch(OptionalInt fewRows) {
         Gathering.Leaders leaders = wanted.leaders();
-        Optional<List<@Nullable Object[]>> leading = leaders == null || fewRows.isEmpty()
-                ? Optional.empty()
-                : new LeadingGroups(plain, leaders, shards).find(fewRows.getAsInt());
+        Optional<List<@Nullable Object[]>> leading =
+                leaders == null || fewRows.isEmpty() || leaders.count() > MOST_LEADERS
+                        ? Optional.empty()
+                        : new LeadingGroups(plain, leaders, shards).find(fewRows.getAsInt());
         Fragment request = plain;
         if (leading.isPresent()) {
             emit(leading.get(), plain.results().size());
             leading.get().forEach(this::groupOf);
-            request = plain.withAggregates(List.of()).withHaving(LeadingGroups.naming(plain, leading.get()));
+            request = only(LeadingGroups.naming(plain, leading.get()));
         }
         Map<Integer, QuantileSearch> searches = searches(fewRows);
         List<Integer> open = IntStream.range(0, states.size()).boxed().toList();
@@ -119,6 +127,21 @@ final class Summarizer implements AutoCloseable {
         emit(rows, types.size());
         Queue<Feed.Chunk> chunks = result;
         return chunks::poll;
+    }
+
+    /** The groups whose keys meet a condition each. One on a stored column drops rows before their values are counted. */
+    private Fragment only(List<Scalar> conditions) {
+        List<Scalar> filter = new ArrayList<>(plain.filter());
+        List<Scalar> having = new ArrayList<>();
+        for (int key = 0; key < conditions.size(); key++) {
+            if (plain.outputs().get(key) instanceof Variable column && Columns.isStored(column)) {
+                filter.add(Trees.substitute(
+                        conditions.get(key), Map.of(plain.results().get(key), column)));
+            } else {
+                having.add(conditions.get(key));
+            }
+        }
+        return plain.withFilter(filter).withAggregates(List.of()).withHaving(having);
     }
 
     private Map<Integer, QuantileSearch> searches(OptionalInt fewRows) {

@@ -189,7 +189,7 @@ final class LocalTables implements AutoCloseable {
     /** As a gateway answers once the states of counted values have proved too large. */
     List<List<@Nullable Object>> runWithoutRoom(String sql) {
         PreparedQuery query = prepare(sql, null);
-        return run(query, query.plan(1L, false), 2);
+        return run(query, query.withoutRoom().plan(1L), 2);
     }
 
     List<List<@Nullable Object>> run(PreparedQuery query, Plan plan, int parts) {

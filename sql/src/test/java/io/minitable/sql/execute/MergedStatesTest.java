@@ -33,10 +33,11 @@ class MergedStatesTest extends OnCrawlTables {
     void estimatesAndBoundsAreTheSameFromSummariesAsFromRowsOfValues(String sql) {
         PreparedQuery query = tables.prepare(sql, "30%");
         assertThat(summarized(query.plan(1L))).isNotEmpty();
-        assertThat(summarized(query.plan(1L, false))).isEmpty();
+        assertThat(summarized(query.withoutRoom().plan(1L))).isEmpty();
 
         assertThat(Crawl.comparable(sql, tables.run(query, query.plan(1L), 3)))
-                .isEqualTo(Crawl.comparable(sql, tables.run(query, query.plan(1L, false), 2)));
+                .isEqualTo(Crawl.comparable(
+                        sql, tables.run(query, query.withoutRoom().plan(1L), 2)));
     }
 
     @ParameterizedTest
@@ -50,7 +51,7 @@ class MergedStatesTest extends OnCrawlTables {
                 .matches(states -> states.subsets().size() > 1);
 
         Function<Boolean, List<String>> answer = hasRoom -> {
-            Plan plan = query.plan(1L, hasRoom);
+            Plan plan = (hasRoom ? query : query.withoutRoom()).plan(1L);
             return Crawl.comparable(
                     sql, tables.run(query, new Plan(plan.reads(), variant.apply(plan.finalQuery())), 3));
         };
@@ -81,14 +82,14 @@ class MergedStatesTest extends OnCrawlTables {
     @Test
     void aStateThatNoMessageHoldsHasItsQueryPlannedAgain() {
         long[] many = new long[7_000_000];
-        PreparedQuery query = tables.prepare("SELECT count(DISTINCT host) FROM docs", "50%");
+        Plan plan =
+                tables.prepare("SELECT count(DISTINCT host) FROM docs", "50%").plan(1L);
+        var rounds = new Rounds(0, _ -> {
+            throw new AssertionError(ValueCounts.encode(many, many, 0, many.length).length + " bytes were encoded");
+        });
 
-        assertThatThrownBy(() -> ValueCounts.encode(many, many, 0, many.length))
-                .isInstanceOfSatisfying(MinitableException.class, failure -> {
-                    assertThat(Rounds.lackedRoom(query.plan(1L), failure)).isTrue();
-                    assertThat(Rounds.lackedRoom(query.plan(1L, false), failure))
-                            .isFalse();
-                });
+        assertThatThrownBy(() -> rounds.fetch((Read.Partial) plan.reads().getFirst(), many.length))
+                .isInstanceOf(Rounds.NoRoom.class);
     }
 
     private static List<Gathering.Summarized> summarized(Plan plan) {
