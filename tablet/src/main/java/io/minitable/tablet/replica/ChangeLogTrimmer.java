@@ -1,10 +1,11 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.rpc.Worker;
+import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.rpc.Environment;
 import io.minitable.tablet.state.ChangeLog;
 import io.minitable.tablet.storage.StoreCursor;
-import io.minitable.tablet.storage.StoreException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,6 +15,7 @@ public final class ChangeLogTrimmer {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final long PRECISION_MICROS = 50_000;
 
+    private final Worker worker;
     private final Replicas replicas;
     private final StoreKeeper keeper;
     private final TabletSettings settings;
@@ -22,50 +24,60 @@ public final class ChangeLogTrimmer {
     /** Everything before this was dropped. Replicas that lag, or arrive, can add older changes again. */
     private long cut;
 
-    private ChangeLogTrimmer(Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
+    /** While this is set, the worker reads {@link #cut}. */
+    private boolean measuring;
+
+    private record Cut(long at, List<Long> tableIds) {}
+
+    private ChangeLogTrimmer(Worker worker, Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
+        this.worker = worker;
         this.replicas = replicas;
         this.keeper = keeper;
         this.settings = settings;
     }
 
     public static void start(Environment environment, Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
-        ChangeLogTrimmer trimmer = new ChangeLogTrimmer(replicas, keeper, settings);
+        ChangeLogTrimmer trimmer = new ChangeLogTrimmer(environment.newWorker("tablet-trim", 1), replicas, keeper, settings);
         Gauge.builder("minitable.tablet.change.log.bytes", trimmer.bytes::get)
                 .description("The size of the node's change log")
                 .register(environment.meters());
-        environment.loop().every(INTERVAL, () -> {
-            try {
-                trimmer.trim();
-            } catch (StoreException e) {
-                if (!keeper.store().isCorrupt()) {
-                    throw e;
-                }
+        environment.loop().every(INTERVAL, trimmer::trim);
+    }
+
+    private void trim() {
+        if (measuring || !keeper.canWrite()) {
+            return;
+        }
+        measuring = true;
+        List<Long> tableIds = List.copyOf(replicas.tableIds());
+        long newest = replicas.newestTimestamp();
+        worker.call(() -> plan(tableIds, newest)).whenComplete((planned, failure) -> {
+            measuring = false;
+            keeper.haltUnlessWatched("read", failure);
+            if (failure == null && keeper.canWrite()) {
+                cut = planned.at();
+                planned.tableIds().forEach(tableId -> replicas.cutChangeLog(tableId, planned.at()));
             }
         });
     }
 
-    private void trim() {
-        if (!keeper.canWrite()) {
-            return;
-        }
-        long newest = replicas.newestTimestamp();
+    private Cut plan(List<Long> tableIds, long newest) {
         long ageMicros = TimeUnit.MICROSECONDS.convert(settings.changeLogAge());
-        bytes.set(bytesSince(cut));
+        bytes.set(bytesSince(tableIds, cut));
         // Each cut leaves some slack, so that cuts, which slow reads until they are compacted, are rare.
         if (bytes.get() > settings.changeLogBytes()) {
-            cutAt(timeWithin(settings.changeLogBytes() * 7 / 8, newest));
-        } else if (cut < newest - ageMicros - ageMicros / 8) {
-            cutAt(newest - ageMicros);
+            return cutAt(tableIds, timeWithin(tableIds, settings.changeLogBytes() * 7 / 8, newest));
         }
+        return cut < newest - ageMicros - ageMicros / 8 ? cutAt(tableIds, newest - ageMicros) : new Cut(cut, List.of());
     }
 
     /** The earliest time after which the log takes no more than these bytes. */
-    private long timeWithin(long maxBytes, long newest) {
+    private long timeWithin(List<Long> tableIds, long maxBytes, long newest) {
         long tooEarly = cut;
         long lateEnough = newest + 2 * PRECISION_MICROS;
         while (lateEnough - tooEarly > PRECISION_MICROS) {
             long middle = tooEarly + (lateEnough - tooEarly) / 2;
-            if (bytesSince(middle) > maxBytes) {
+            if (bytesSince(tableIds, middle) > maxBytes) {
                 tooEarly = middle;
             } else {
                 lateEnough = middle;
@@ -74,21 +86,21 @@ public final class ChangeLogTrimmer {
         return lateEnough;
     }
 
-    private long bytesSince(long timestamp) {
-        return replicas.tableIds().stream()
+    private long bytesSince(List<Long> tableIds, long timestamp) {
+        return tableIds.stream()
                 .mapToLong(tableId -> keeper.store().approximateBytes(ChangeLog.since(tableId, timestamp)))
                 .sum();
     }
 
-    private void cutAt(long timestamp) {
-        cut = Math.max(cut, ChangeLog.periodStart(timestamp));
-        for (long tableId : replicas.tableIds()) {
-            // A table with nothing to drop keeps its completeness, so an idle one never needs a snapshot.
-            try (StoreCursor old = keeper.store().cursor(ChangeLog.before(tableId, cut))) {
-                if (old.valid()) {
-                    replicas.cutChangeLog(tableId, cut);
-                }
-            }
+    /** A table with nothing to drop keeps its completeness, so an idle one never needs a snapshot. */
+    private Cut cutAt(List<Long> tableIds, long timestamp) {
+        long at = Math.max(cut, ChangeLog.periodStart(timestamp));
+        return new Cut(at, tableIds.stream().filter(tableId -> hasChangesBefore(tableId, at)).toList());
+    }
+
+    private boolean hasChangesBefore(long tableId, long timestamp) {
+        try (StoreCursor old = keeper.store().cursor(ChangeLog.before(tableId, timestamp))) {
+            return old.valid();
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.tablet.storage.RowLoader;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -23,7 +24,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Puts a leader's work into its log. The requests of one turn of its node share an entry, and so do those that arrive
- * while the most entries allowed are in flight, so entries grow with the load.
+ * while the most entries allowed are in flight, so entries grow with the load. A request first waits, in its
+ * place in line, for the rows that it depends on.
  */
 public final class Proposer {
     private static final int ENTRY_BYTES = 512 << 10;
@@ -40,7 +42,7 @@ public final class Proposer {
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
     private static final long BRANCH_AFTER_MICROS = 2 * Micros.PER_SECOND;
 
-    private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<WriteResult> result) {}
+    private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<Void> loaded, CompletableFuture<WriteResult> result) {}
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -62,7 +64,7 @@ public final class Proposer {
         this.clock = clock;
         this.keeper = keeper;
         this.replica = replica;
-        this.readAhead = new ReadAhead(replica.tablet());
+        this.readAhead = new ReadAhead(replica.tablet(), keeper.loader());
     }
 
     static WriteResult outcomeUnknown(String cause) {
@@ -71,12 +73,14 @@ public final class Proposer {
     }
 
     void write(WriteRequest request, CompletableFuture<WriteResult> result) {
-        waiting.addLast(new Waiting(request, loop.nanoTime(), result));
+        RowLoader.Hold rows = keeper.loader().hold(replica.tablet().rowsToRead(List.of(request), List.of()));
+        result.thenRun(rows.release());
+        waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
         turns.track(result);
         if (request.getSerializedSize() >= LARGE_BYTES) {
-            loop.execute(this::drain);
+            rows.loaded().thenRun(() -> loop.execute(this::drain));
         }
-        drainSoon();
+        rows.loaded().thenRun(this::drainSoon);
     }
 
     /** Commits an entry without writes, which raises {@code last} to the present. Fails with a MinitableException. */
@@ -119,6 +123,10 @@ public final class Proposer {
         return branchId;
     }
 
+    private boolean isNextLoaded() {
+        return !waiting.isEmpty() && waiting.getFirst().loaded().isDone();
+    }
+
     private void drainSoon() {
         if (!drainScheduled && !waiting.isEmpty()) {
             drainScheduled = true;
@@ -134,7 +142,7 @@ public final class Proposer {
         while (!waiting.isEmpty()) {
             if (!replica.leading()) {
                 waiting.removeFirst().result().complete(new WriteResult.Elsewhere());
-            } else if (entriesInFlight < WRITE_ENTRIES_IN_FLIGHT && keeper.takesNewWork()) {
+            } else if (entriesInFlight < WRITE_ENTRIES_IN_FLIGHT && isNextLoaded() && keeper.takesNewWork()) {
                 proposeWrites();
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
                 waiting.removeFirst()
@@ -152,7 +160,7 @@ public final class Proposer {
         TabletCommand.Builder command = TabletCommand.newBuilder().setTimestampBytes(TIMESTAMP_BYTES);
         List<Waiting> packed = new ArrayList<>();
         int bytes = 0;
-        while (bytes < ENTRY_BYTES && !waiting.isEmpty()) {
+        while (bytes < ENTRY_BYTES && isNextLoaded()) {
             packed.add(waiting.removeFirst());
             command.addWrites(packed.getLast().request());
             bytes += packed.getLast().request().getSerializedSize();

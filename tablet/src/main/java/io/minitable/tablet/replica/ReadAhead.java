@@ -7,10 +7,9 @@ import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.state.Tablet;
-import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.RowLoader;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows that an entry's mutations depend on once, on the leader, and sends them along, so that three replicas
@@ -24,11 +23,13 @@ final class ReadAhead {
     private static final int MAX_BYTES = 256 << 10;
 
     private final Tablet tablet;
+    private final RowLoader loader;
 
     /** Keys that share a hash are only read later than they might be. */
     private final Multiset<Long> hashesInFlight = HashMultiset.create();
 
-    ReadAhead(Tablet tablet) {
+    ReadAhead(Tablet tablet, RowLoader loader) {
+        this.loader = loader;
         this.tablet = tablet;
     }
 
@@ -47,7 +48,7 @@ final class ReadAhead {
                 hashes.add(key.hash());
                 boolean untouched = hashesInFlight.add(hashes.getLast(), 1) == 0;
                 TabletCommand.KnownRow row =
-                        untouched && budgetBytes > 0 ? read(mutation, key, hashes.getLast()) : null;
+                        untouched && budgetBytes > 0 ? tablet.rowFor(mutation, key, hashes.getLast(), loader::isInMemory) : null;
                 if (row != null) {
                     budgetBytes -= row.getSerializedSize();
                     if (budgetBytes >= 0) {
@@ -57,14 +58,5 @@ final class ReadAhead {
             }
         }
         return () -> hashes.forEach(hashesInFlight::remove);
-    }
-
-    private TabletCommand.@Nullable KnownRow read(Mutation mutation, Key key, long hash) {
-        try {
-            return tablet.rowFor(mutation, key, hash);
-        } catch (StoreException _) {
-            // The same read fails again at apply, which deals with it.
-            return null;
-        }
     }
 }

@@ -1,5 +1,9 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.tablet.state.Rows;
+import io.minitable.core.Key;
+import io.minitable.rpc.Futures;
+import io.minitable.tablet.storage.RowLoader;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
@@ -45,8 +49,12 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private final Proposer proposer;
     private final PinSteps pinSteps;
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
+    private @Nullable Prepared prepared;
     private boolean retired;
     private boolean withdrawn;
+
+    /** The entry that is to be applied next. */
+    private record Prepared(long index, TabletCommand command, RowLoader.Hold rows) {}
 
     Replica(
             Replicas replicas,
@@ -99,6 +107,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     void retire() {
         retired = true;
+        forgetPrepared();
         proposer.drain();
     }
 
@@ -110,14 +119,26 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** Completes once a read here sees every write that was acknowledged before the call. */
     public CompletableFuture<Void> awaitReadable() {
-        return (leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader())).thenRun(() -> {
-            if (!isServing()) {
-                throw notLeader();
-            }
-            if (isSealed()) {
-                throw Tablet.sealedError();
-            }
-        });
+        return awaitReadable(Futures.done());
+    }
+
+    /** The same, and not before some rows are loaded. */
+    public CompletableFuture<Void> awaitReadable(CompletableFuture<Void> loaded) {
+        return (leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader())).thenCompose(_ -> loaded).thenRun(this::requireReadable);
+    }
+
+    private void requireReadable() {
+        if (!isServing()) {
+            throw notLeader();
+        }
+        if (isSealed()) {
+            throw Tablet.sealedError();
+        }
+    }
+
+    /** Starts to load rows for {@link Tablet#get}. */
+    public RowLoader.Hold hold(List<Key> keys) {
+        return keeper.loader().hold(keys.stream().map(key -> Rows.locate(tableId(), key, key.hash())).toList());
     }
 
     public NotLeaderException notLeader() {
@@ -152,12 +173,32 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 .build();
     }
 
+    public CompletableFuture<Void> prepare(long index, ByteString entry) {
+        return retired ? Futures.done() : prepared(index, entry).rows().loaded();
+    }
+
+    private Prepared prepared(long index, ByteString entry) {
+        if (prepared == null || prepared.index() != index) {
+            forgetPrepared();
+            TabletCommand command = Formats.parse(TabletCommand.parser(), entry);
+            prepared = new Prepared(index, command, keeper.loader().hold(tablet.rowsToRead(command.getWritesList(), command.getKnownRowsList())));
+        }
+        return prepared;
+    }
+
+    private void forgetPrepared() {
+        if (prepared != null) {
+            prepared.rows().release().run();
+            prepared = null;
+        }
+    }
+
     @Override
     public List<WriteResult> apply(long index, ByteString entry) {
         if (withdrawn && retired) {
             return List.of();
         }
-        TabletCommand logged = Formats.parse(TabletCommand.parser(), entry);
+        TabletCommand logged = prepared(index, entry).command();
         // The controllers have disposed of the range as it was, and have given up any child.
         TabletCommand command = withdrawn ? logged.toBuilder().clearSplit().build() : logged;
         Tablet.Applied applied;
@@ -170,6 +211,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             // The entry is committed, and the other replicas apply it. This one is about to be rebuilt.
             return Collections.nCopies(
                     command.getWritesCount(), Proposer.outcomeUnknown("a file of the leader is corrupt"));
+        } finally {
+            forgetPrepared();
         }
         replicas.pins().follow(tablet, command, applied, command.getPinStepsCount() > 0 && isRecent(command));
         if (applied.child() != null) {

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.tablet.storage.RowLoader;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Environment;
@@ -35,6 +36,7 @@ public final class StoreKeeper {
     private final Environment environment;
     private final BufferedStore store;
     private final TabletSettings settings;
+    private final RowLoader loader;
     private final Worker flusher;
     private final Worker janitor;
     private StoreHealth health;
@@ -51,6 +53,7 @@ public final class StoreKeeper {
                 task -> inserter.run(task::run).whenComplete((_, failure) -> haltUnlessWatched("written to", failure)),
                 settings.store().runBytes());
         this.settings = settings;
+        this.loader = new RowLoader(environment, this.store, settings.proposalInterval().dividedBy(2));
         this.flusher = environment.newWorker("tablet-flush", 1);
         this.janitor = environment.newWorker("tablet-janitor", 1);
         this.health = store.health();
@@ -114,9 +117,13 @@ public final class StoreKeeper {
         return store;
     }
 
+    public RowLoader loader() {
+        return loader;
+    }
+
     /** Whether committed entries can be applied without blocking or failing. */
     boolean canWrite() {
-        return !closed && writable && !store.isCorrupt();
+        return !closed && writable && !store.isCorrupt() && store.backlog() != StoreHealth.Backlog.FULL;
     }
 
     /** A flush that runs out of space stops the store, so none is begun, or brought about, without room for it. */
@@ -127,7 +134,7 @@ public final class StoreKeeper {
 
     /** Whether there is room for users' writes and for snapshots, beside what is already committed. */
     boolean takesNewWork() {
-        return health.backlog() == StoreHealth.Backlog.NONE && canWrite();
+        return health.backlog() == StoreHealth.Backlog.NONE && store.backlog() == StoreHealth.Backlog.NONE && canWrite();
     }
 
     public long freeBytes() {
@@ -152,7 +159,7 @@ public final class StoreKeeper {
     }
 
     /** A full disk and a corrupt file are dealt with by {@link #poll}. */
-    private void haltUnlessWatched(String work, @Nullable Throwable failure) {
+    void haltUnlessWatched(String work, @Nullable Throwable failure) {
         if (failure != null
                 && !(MinitableException.from(failure).getCause() instanceof StoreException known
                         && known.kind() != StoreException.Kind.OTHER)) {

@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.tablet.storage.RowLoader;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -33,18 +34,20 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers clients' reads, which are linearizable or of a pin. All but the smallest run off the loop, on a view. */
+/** Answers clients' reads, which are linearizable or of a pin. The smallest have their rows loaded, and the others run on a view. */
 public final class ReadService {
     private static final int MAX_KEYS_ON_LOOP = 8;
     private static final int PAGE_BYTES = 1 << 20;
     private static final int MAX_GET_BYTES = Rpc.MAX_MESSAGE_BYTES / 2;
     private static final int THREADS = 2;
     private static final int MAX_READS_OFF_LOOP = 256;
+    private static final int MAX_READS_LOADING = 16_384;
 
     private final Environment environment;
     private final Replicas replicas;
     private final Worker worker;
     private final AtomicInteger readsOffLoop = new AtomicInteger();
+    private int readsLoading;
 
     public ReadService(Environment environment, Replicas replicas) {
         this.environment = environment;
@@ -78,11 +81,13 @@ public final class ReadService {
         if (request.hasPin()) {
             return pinned(request.getPin(), Redirects.around(keys), view -> rows(keys, view::get));
         }
+        boolean few = keys.size() <= MAX_KEYS_ON_LOOP;
         return read(
                 request.getTableId(),
                 request.getTabletId(),
                 Redirects.around(keys),
-                replica -> keys.size() <= MAX_KEYS_ON_LOOP
+                few ? keys : List.of(),
+                replica -> few
                         ? CompletableFuture.completedFuture(rows(keys, replica.tablet()::get))
                         : offLoop(replica::view, view -> rows(keys, view::get)),
                 redirect -> GetResponse.newBuilder().setRedirect(redirect).build());
@@ -115,6 +120,7 @@ public final class ReadService {
                 request.getTableId(),
                 request.getTabletId(),
                 KeyRange.only(keys.start()),
+                List.of(),
                 replica -> offLoop(replica::view, view -> page(view, keys, maxRows)),
                 redirect -> ScanResponse.newBuilder().setRedirect(redirect).build());
     }
@@ -140,18 +146,26 @@ public final class ReadService {
             long tableId,
             long tabletId,
             KeyRange needed,
+            List<Key> toLoad,
             Function<Replica, CompletableFuture<R>> reader,
             Function<Redirect, R> redirected) {
         Supplier<R> redirect = () -> redirected.apply(Redirects.to(replicas, tableId, tabletId, needed));
         Replica replica = replicas.serving(tabletId);
-        if (replica == null || replica.tableId() != tableId) {
+        if (replica == null || replica.tableId() != tableId || !replica.leading()) {
             return CompletableFuture.completedFuture(redirect.get());
         }
-        return replica.awaitReadable()
+        if (readsLoading >= MAX_READS_LOADING) {
+            throw tooManyReads();
+        }
+        RowLoader.Hold rows = replica.hold(toLoad);
+        readsLoading++;
+        rows.loaded().thenRun(() -> readsLoading--);
+        return replica.awaitReadable(rows.loaded())
                 // The range is checked after the barrier, as a split may have come before it.
                 .thenCompose(_ -> replica.range().encloses(needed)
                         ? reader.apply(replica)
                         : CompletableFuture.completedFuture(redirect.get()))
+                .whenComplete((_, _) -> rows.release().run())
                 .exceptionally(failure -> {
                     MinitableException error = MinitableException.from(failure);
                     if (error instanceof NotLeaderException || !replica.isServing()) {
@@ -176,8 +190,7 @@ public final class ReadService {
 
     private <R> CompletableFuture<R> offLoop(Supplier<TabletView> viewer, Function<TabletView, R> reader) {
         if (readsOffLoop.get() >= MAX_READS_OFF_LOOP) {
-            throw SqlState.OVERLOADED.error(
-                    "tablet server " + environment.self().getName() + " has too many reads in hand");
+            throw tooManyReads();
         }
         TabletView frozen = viewer.get();
         readsOffLoop.incrementAndGet();
@@ -188,6 +201,10 @@ public final class ReadService {
                 readsOffLoop.decrementAndGet();
             }
         });
+    }
+
+    private MinitableException tooManyReads() {
+        return SqlState.OVERLOADED.error("tablet server " + environment.self().getName() + " has too many reads in hand");
     }
 
     private static long size(StoredRow row) {

@@ -46,13 +46,18 @@ public final class Rows {
         return spans;
     }
 
+    /** The row's key in the store. */
+    public static byte[] locate(long tableId, Key key, long hash) {
+        return storeKey(tableId, stratum(hash), key);
+    }
+
     static @Nullable StoredRow get(StoreReader reader, long tableId, Key key, long hash) {
-        byte[] stored = reader.get(Space.ROWS, storeKey(tableId, stratum(hash), key));
+        byte[] stored = reader.get(Space.ROWS, locate(tableId, key, hash));
         return stored == null ? null : decode(key, stored);
     }
 
     static void write(Batch batch, long tableId, Change change) {
-        byte[] storeKey = storeKey(tableId, stratum(change.hash()), change.key());
+        byte[] storeKey = locate(tableId, change.key(), change.hash());
         StoredRow row = change.after();
         if (row == null) {
             batch.delete(Space.ROWS, storeKey);

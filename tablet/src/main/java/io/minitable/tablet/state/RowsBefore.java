@@ -1,5 +1,8 @@
 package io.minitable.tablet.state;
 
+import io.minitable.protocol.WriteRequest;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.Key;
@@ -58,13 +61,34 @@ final class RowsBefore {
             return null;
         }
         KnownRow row = known.get(mutation.getKey());
-        if (row != null && row.getCommitTimestamp() == 0) {
-            return null;
+        if (row == null || !suffices(row, need)) {
+            return Rows.get(store, tableId, key, hash);
         }
-        // Capture may have been raised since the leader decided to leave the value out.
-        return row != null && (need == Need.TIMESTAMP || row.hasValue())
-                ? new StoredRow(key, row.getCommitTimestamp(), row.getValue().toByteArray())
-                : Rows.get(store, tableId, key, hash);
+        return row.getCommitTimestamp() == 0
+                ? null
+                : new StoredRow(key, row.getCommitTimestamp(), row.getValue().toByteArray());
+    }
+
+    /** Capture may have been raised since the leader decided to leave the value out. */
+    private static boolean suffices(KnownRow row, Need need) {
+        return row.getCommitTimestamp() == 0 || need == Need.TIMESTAMP || row.hasValue();
+    }
+
+    /** The store's keys of the rows that {@link #find} may have to read for these requests. */
+    List<byte[]> toRead(List<WriteRequest> writes) {
+        List<byte[]> keys = new ArrayList<>();
+        for (WriteRequest write : writes) {
+            for (Mutation mutation : write.getMutationsList()) {
+                Key key = Key.from(mutation.getKey());
+                long hash = key.hash();
+                Need need = need(mutation, hash);
+                KnownRow row = need == Need.NOTHING ? null : known.get(mutation.getKey());
+                if (need != Need.NOTHING && (row == null || !suffices(row, need))) {
+                    keys.add(Rows.locate(tableId, key, hash));
+                }
+            }
+        }
+        return keys;
     }
 
     /** The value of a row that is known to be stored. */
@@ -74,9 +98,9 @@ final class RowsBefore {
 
     /** What a leader should put in the entry for this mutation, if anything. */
     @Nullable
-    KnownRow read(Mutation mutation, Key key, long hash) {
+    KnownRow read(Mutation mutation, Key key, long hash, Predicate<byte[]> inMemory) {
         Need need = need(mutation, hash);
-        if (need == Need.NOTHING) {
+        if (need == Need.NOTHING || !inMemory.test(Rows.locate(tableId, key, hash))) {
             return null;
         }
         KnownRow.Builder found = KnownRow.newBuilder().setKey(mutation.getKey());

@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import java.util.function.Predicate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -306,9 +307,14 @@ public final class Tablet {
         return Rows.get(store, tableId(), key, key.hash());
     }
 
-    /** The stored row, as far as the mutation depends on it; null if it does not. */
-    public TabletCommand.@Nullable KnownRow rowFor(Mutation mutation, Key key, long hash) {
-        return new RowsBefore(store, record, List.of()).read(mutation, key, hash);
+    /** The stored row, as far as the mutation depends on it; null if it does not, or if the row is not in memory. */
+    public TabletCommand.@Nullable KnownRow rowFor(Mutation mutation, Key key, long hash, Predicate<byte[]> inMemory) {
+        return new RowsBefore(store, record, List.of()).read(mutation, key, hash, inMemory);
+    }
+
+    /** The store's keys of the rows that these requests would read if they were applied next. */
+    public List<byte[]> rowsToRead(List<WriteRequest> writes, List<TabletCommand.KnownRow> knownRows) {
+        return writes.isEmpty() ? List.of() : new RowsBefore(store, record, knownRows).toRead(writes);
     }
 
     public FrozenTablet freeze() {

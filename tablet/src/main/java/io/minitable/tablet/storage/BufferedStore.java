@@ -23,6 +23,7 @@ public final class BufferedStore implements Store {
     private final Store store;
     private final Executor background;
     private final long runBytes;
+    private final HeldRows held = new HeldRows();
 
     /** Held while the store is written to. It is taken before this object's monitor, which guards the buffers. */
     private final Lock passing = new ReentrantLock();
@@ -46,35 +47,55 @@ public final class BufferedStore implements Store {
         this.runBytes = runBytes;
     }
 
+    /** For the thread that writes. It waits for no disk if a {@link RowLoader} has loaded the row. */
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
-        PackedEdits.Edit edit = findBuffered(space, key);
+        PackedEdits.Edit edit = space == Space.ROWS ? held.find(key) : null;
+        edit = edit == null ? findBuffered(space, key) : edit;
         return edit == null ? store.get(space, key) : edit.value();
     }
 
-    private synchronized PackedEdits.@Nullable Edit findBuffered(Space space, byte[] key) {
-        PackedEdits.Edit edit = gathering.of(space).find(key);
+    synchronized PackedEdits.@Nullable Edit findBuffered(Space space, byte[] key) {
+        PackedEdits.Edit edit = gathering.find(space, key);
         for (var runs = waiting.descendingIterator(); edit == null && runs.hasNext(); ) {
-            edit = runs.next().edits().of(space).find(key);
+            edit = runs.next().edits().find(space, key);
         }
         return edit;
+    }
+
+    /** A row as the store below has it. */
+    byte @Nullable [] getPassedOn(byte[] key) {
+        return store.get(Space.ROWS, key);
+    }
+
+    HeldRows held() {
+        return held;
     }
 
     @Override
     public void write(Consumer<Batch> writer) {
         RecordedBatch batch = new RecordedBatch();
         writer.accept(batch);
-        if (batch.deletesSpans()) {
-            drain();
-            whilePassing(() -> store.write(batch::replay));
-            return;
-        }
         while (waitingBytes() > MAX_WAITING_RUNS * runBytes) {
             passOnUpTo(passedRunNumber + 1);
         }
-        if (gather(batch) >= runBytes) {
+        if (batch.deletesSpans()) {
+            // Deleting a span searches its whole run.
             passOnSoon();
         }
+        batch.replay(held);
+        if (gather(batch) >= runBytes || batch.deletesSpans()) {
+            passOnSoon();
+        }
+    }
+
+    /** Writers that heed this never have to help. */
+    public StoreHealth.Backlog backlog() {
+        long runs = Math.ceilDiv(waitingBytes(), runBytes);
+        if (runs > MAX_WAITING_RUNS) {
+            return StoreHealth.Backlog.FULL;
+        }
+        return runs == MAX_WAITING_RUNS ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE;
     }
 
     private synchronized long gather(RecordedBatch batch) {
@@ -184,6 +205,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public void reclaim(Span span) {
+        drain();
         store.reclaim(span);
     }
 
@@ -217,6 +239,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public void reset() {
+        held.deleteAll();
         whilePassing(() -> {
             forget();
             store.reset();

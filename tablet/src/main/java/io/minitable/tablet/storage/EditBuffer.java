@@ -1,5 +1,8 @@
 package io.minitable.tablet.storage;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -7,6 +10,10 @@ import java.util.Objects;
 /** The latest edit of each key, in no order until it is replayed. While it does not change, any thread may read it. */
 final class EditBuffer implements Batch {
     private final Map<Space, PackedEdits> spaces = new EnumMap<>(Space.class);
+
+    /** Deleted before any of the edits. */
+    private final List<Span> spans = new ArrayList<>();
+
     private long bytes;
 
     EditBuffer() {
@@ -15,7 +22,16 @@ final class EditBuffer implements Batch {
         }
     }
 
-    PackedEdits of(Space space) {
+    /** Null if the key was not edited. */
+    PackedEdits.@Nullable Edit find(Space space, byte[] key) {
+        PackedEdits.Edit edit = of(space).find(key);
+        for (int i = 0; edit == null && i < spans.size(); i++) {
+            edit = spans.get(i).contains(space, key) ? new PackedEdits.Edit(null) : null;
+        }
+        return edit;
+    }
+
+    private PackedEdits of(Space space) {
         return Objects.requireNonNull(spaces.get(space));
     }
 
@@ -31,7 +47,11 @@ final class EditBuffer implements Batch {
 
     @Override
     public void delete(Span span) {
-        throw new IllegalStateException("spans are never buffered");
+        for (byte[] key : of(span.space()).keysIn(span)) {
+            delete(span.space(), key);
+        }
+        spans.add(span);
+        bytes += span.start().length + span.end().length;
     }
 
     long bytes() {
@@ -39,11 +59,13 @@ final class EditBuffer implements Batch {
     }
 
     void replayInKeyOrder(Batch target) {
+        spans.forEach(target::delete);
         spaces.forEach((space, edits) -> edits.replayInKeyOrder(space, target));
     }
 
     void clear() {
         spaces.values().forEach(PackedEdits::clear);
+        spans.clear();
         bytes = 0;
     }
 }

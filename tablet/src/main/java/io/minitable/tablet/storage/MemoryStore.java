@@ -16,6 +16,7 @@ public final class MemoryStore implements Store {
     private boolean corrupt;
     private boolean backlogged;
     private long rowReads;
+    private Runnable beforeRead = () -> {};
     private long freeBytes = Long.MAX_VALUE;
 
     public MemoryStore() {
@@ -44,6 +45,17 @@ public final class MemoryStore implements Store {
         return rowReads;
     }
 
+    /** Runs the check before each read of rows or changes. */
+    public void beforeEachRead(Runnable check) {
+        beforeRead = check;
+    }
+
+    private void noteRead(Space space) {
+        if (space != Space.STATE) {
+            beforeRead.run();
+        }
+    }
+
     public void setBacklogged(boolean backlogged) {
         this.backlogged = backlogged;
     }
@@ -55,6 +67,7 @@ public final class MemoryStore implements Store {
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
         verify(space);
+        noteRead(space);
         rowReads += space == Space.ROWS ? 1 : 0;
         return current.get(space, key);
     }
@@ -62,6 +75,7 @@ public final class MemoryStore implements Store {
     @Override
     public StoreCursor cursor(Span span) {
         verify(span.space());
+        noteRead(span.space());
         return current.cursor(span);
     }
 
@@ -96,6 +110,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public long approximateBytes(Span span) {
+        noteRead(span.space());
         return current.entries(span).entrySet().stream()
                 .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
                 .sum();

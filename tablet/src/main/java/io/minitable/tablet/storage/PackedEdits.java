@@ -64,13 +64,22 @@ final class PackedEdits {
         return found == FREE ? null : new Edit(value((int) found));
     }
 
-    void replayInKeyOrder(Space space, Batch target) {
+    List<byte[]> keysIn(Span span) {
+        return latest().stream().map(Located::key).filter(key -> span.contains(span.space(), key)).toList();
+    }
+
+    private List<Located> latest() {
         List<Located> latest = new ArrayList<>(keys);
         for (int offset = 0; offset < edits.position(); offset = end(offset)) {
             if (edits.get(offset + REPLACED_AT) == 0) {
                 latest.add(new Located(Arrays.copyOfRange(edits.array(), offset + KEY_AT, keyEnd(offset)), offset));
             }
         }
+        return latest;
+    }
+
+    void replayInKeyOrder(Space space, Batch target) {
+        List<Located> latest = latest();
         latest.sort((one, other) -> Arrays.compareUnsigned(one.key(), other.key()));
         for (Located edit : latest) {
             byte[] value = value(edit.offset());

@@ -328,7 +328,7 @@ class TabletTest {
     @Test
     void aRowThatCameWithoutItsValueIsReadAgainIfCaptureHasBegunSince() {
         driver.write(10, request(1, 1, put(1, "a")));
-        TabletCommand.KnownRow known = tablet.rowFor(delete(1), key(1), key(1).hash());
+        TabletCommand.KnownRow known = tablet.rowFor(delete(1), key(1), key(1).hash(), _ -> true);
         assertThat(known.hasValue()).isFalse();
         driver.capture(1, -1L);
         driver.apply(TabletCommand.newBuilder().addKnownRows(known).addWrites(request(1, 2, delete(1))));

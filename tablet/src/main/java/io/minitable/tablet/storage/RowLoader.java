@@ -1,0 +1,114 @@
+package io.minitable.tablet.storage;
+
+import com.google.common.collect.Lists;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.Pace;
+import io.minitable.rpc.Worker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings rows into memory on other threads, so that the loop can then get them from the store without waiting. Waking a
+ * thread costs more than a read does, so a busy node hands over the reads of all its tablets together. For use on the loop.
+ */
+public final class RowLoader {
+    private static final int THREADS = 16;
+
+    /** One turn takes no more threads than this, so that a large request leaves some for the others. */
+    private static final int TASKS_A_TURN = 4;
+
+    private static final int MIN_ROWS_A_TASK = 4;
+
+    private final Loop loop;
+    private final BufferedStore store;
+    private final HeldRows held;
+    private final Worker readers;
+    private final long intervalNanos;
+    private final Pace pace;
+    private List<HeldRows.Row> wanted = new ArrayList<>();
+    private long lastWantedNanos;
+
+    /**
+     * Rows that stay in memory, and up to date, until they are released, which must happen once.
+     *
+     * @param loaded never fails: a row that could not be read fails again for whoever gets it
+     */
+    public record Hold(CompletableFuture<Void> loaded, Runnable release) {
+        public static final Hold NONE = new Hold(Futures.done(), () -> {});
+    }
+
+    public RowLoader(Environment environment, BufferedStore store, Duration interval) {
+        this.loop = environment.loop();
+        this.store = store;
+        this.held = store.held();
+        this.readers = environment.newWorker("tablet-load", THREADS);
+        this.intervalNanos = interval.toNanos();
+        this.pace = Pace.spaced(loop, () -> intervalNanos);
+        this.lastWantedNanos = loop.nanoTime();
+    }
+
+    /** Takes keys of {@link Space#ROWS}. The caller bounds how many it holds. */
+    public Hold hold(List<byte[]> keys) {
+        if (keys.isEmpty()) {
+            return Hold.NONE;
+        }
+        List<HeldRows.Row> rows = new ArrayList<>(keys.size());
+        var loads = new CompletableFuture<?>[keys.size()];
+        for (byte[] key : keys) {
+            HeldRows.Row row = held.hold(key);
+            if (row.isNew()) {
+                load(row);
+            }
+            loads[rows.size()] = row.loaded;
+            rows.add(row);
+        }
+        return new Hold(CompletableFuture.allOf(loads), () -> rows.forEach(held::release));
+    }
+
+    public boolean isInMemory(byte[] key) {
+        return held.find(key) != null;
+    }
+
+    private void load(HeldRows.Row row) {
+        PackedEdits.Edit buffered = store.findBuffered(Space.ROWS, row.key);
+        if (buffered != null) {
+            held.finishRead(row, held.reserve(buffered.value()));
+            Futures.complete(row.loaded);
+            return;
+        }
+        wanted.add(row);
+        if (wanted.size() == 1) {
+            long now = loop.nanoTime();
+            if (now - lastWantedNanos < 2 * intervalNanos) {
+                pace.markBusy();
+            }
+            lastWantedNanos = now;
+            pace.atNextTurn(this::handOver);
+        }
+    }
+
+    private void handOver() {
+        List<HeldRows.Row> turn = wanted;
+        wanted = new ArrayList<>();
+        int rowsATask = Math.max(MIN_ROWS_A_TASK, Math.ceilDiv(turn.size(), TASKS_A_TURN));
+        for (List<HeldRows.Row> rows : Lists.partition(turn, rowsATask)) {
+            var found = new PackedEdits.@Nullable Edit[rows.size()];
+            readers.run(() -> {
+                        for (int i = 0; i < found.length; i++) {
+                            found[i] = held.reserve(store.getPassedOn(rows.get(i).key));
+                        }
+                    })
+                    .whenComplete((_, _) -> {
+                        for (int i = 0; i < found.length; i++) {
+                            held.finishRead(rows.get(i), found[i]);
+                        }
+                        rows.forEach(row -> Futures.complete(row.loaded));
+                    });
+        }
+    }
+}
