@@ -193,9 +193,15 @@ public final class RocksStore implements Store {
                 buffers = Math.max(buffers, rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
                 files = Math.max(files, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
             }
+            ColumnFamilyHandle rows = open.family(Space.ROWS);
+            long merged = rocks.getLongProperty(rows, "rocksdb.estimate-live-data-size");
+            long unmerged = rocks.getLongProperty(rows, "rocksdb.live-sst-files-size") - merged;
+            // Writes are held only for work that RocksDB means to do.
+            boolean inDebt = unmerged > RocksTuning.maxUnmergedBytes(options, merged)
+                    && rocks.getLongProperty(rows, "rocksdb.estimate-pending-compaction-bytes") > 0;
             return new StoreHealth(
-                    RocksTuning.backlog(buffers, files),
-                    buffers + " write buffers to flush and " + files + " files in level 0",
+                    RocksTuning.backlog(buffers, files, inDebt),
+                    buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20) + " MB to merge",
                     directory.toFile().getUsableSpace());
         });
     }

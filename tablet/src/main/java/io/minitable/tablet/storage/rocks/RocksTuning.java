@@ -22,6 +22,7 @@ final class RocksTuning implements AutoCloseable {
     private static final int LEVEL0_FILES = 24;
     private static final int BACKLOGGED_LEVEL0_FILES = 2 * LEVEL0_FILES;
     private static final int BACKLOGGED_WRITE_BUFFERS = 2;
+    private static final int FIRST_LEVEL_BUFFERS = 32;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final StoreOptions options;
@@ -33,13 +34,21 @@ final class RocksTuning implements AutoCloseable {
     }
 
     /** Both levels of backlog come before the limits at which RocksDB would stall the thread that writes. */
-    static StoreHealth.Backlog backlog(long buffers, int files) {
+    static StoreHealth.Backlog backlog(long buffers, int files, boolean inDebt) {
         if (buffers > BACKLOGGED_WRITE_BUFFERS || files >= 2 * BACKLOGGED_LEVEL0_FILES) {
             return StoreHealth.Backlog.FULL;
         }
-        return buffers == BACKLOGGED_WRITE_BUFFERS || files >= BACKLOGGED_LEVEL0_FILES
+        return buffers == BACKLOGGED_WRITE_BUFFERS || files >= BACKLOGGED_LEVEL0_FILES || inDebt
                 ? StoreHealth.Backlog.HIGH
                 : StoreHealth.Backlog.NONE;
+    }
+
+    /**
+     * How many bytes of rows may lie above the files that they will be merged into. RocksDB compacts level 0 first, so
+     * without a bound a bulk load fills the levels between. The sum is about twice what those hold when nothing is due.
+     */
+    static long maxUnmergedBytes(StoreOptions options, long mergedBytes) {
+        return 3 * FIRST_LEVEL_BUFFERS * options.writeBufferBytes() + mergedBytes / 4;
     }
 
     DBOptions database() {
@@ -68,7 +77,11 @@ final class RocksTuning implements AutoCloseable {
                 .setLevel0StopWritesTrigger(4 * BACKLOGGED_LEVEL0_FILES)
                 // A wide level 0 and a large first level halve the times that a row is rewritten.
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
-                .setMaxBytesForLevelBase(32 * options.writeBufferBytes())
+                .setMaxBytesForLevelBase(FIRST_LEVEL_BUFFERS * options.writeBufferBytes())
+                .setTargetFileSizeBase(options.writeBufferBytes())
+                // The backlog holds writes for debt. RocksDB would stall the thread that also stores the ticks.
+                .setSoftPendingCompactionBytesLimit(0)
+                .setHardPendingCompactionBytesLimit(0)
                 // Nine rows in ten lie in the last level; compressing the others costs CPU at each rewrite and saves
                 // little.
                 .setCompressionType(CompressionType.NO_COMPRESSION)
