@@ -1,5 +1,7 @@
 package io.minitable.replication;
 
+import io.minitable.rpc.Futures;
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupMembers;
 import java.util.Optional;
@@ -18,6 +20,14 @@ public interface StateMachine<R> {
      * Empty for state that came by snapshot. It lets a replica start when its log was never synced.
      */
     Optional<GroupMembers> founders();
+
+    /**
+     * Completes once the machine can apply its next command without waiting for a disk, and never fails. It is asked again
+     * until its answer is complete, so it must remember what it has begun.
+     */
+    default CompletableFuture<Void> prepare(long index, ByteString command) {
+        return Futures.done();
+    }
 
     /** Applies a committed command, once. Indexes rise, and may have gaps. */
     R apply(long index, ByteString command);

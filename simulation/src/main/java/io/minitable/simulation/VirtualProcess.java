@@ -34,6 +34,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     private long wallClockErrorMicros;
     private long maxWorkNanos = Duration.ofMillis(1).toNanos();
     private @Nullable LongConsumer taskTimer;
+    private boolean running;
     private boolean onWorker;
     private boolean paused;
     private boolean alive = true;
@@ -104,6 +105,14 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         onHalt = handler;
     }
 
+    /** Fails the run if this is called by a task of the loop, which must not block. A test's own calls pass. */
+    public void requireOffLoop(String blockingWork) {
+        if (running && !onWorker) {
+            String reason = self().getName() + " blocked its loop: " + blockingWork;
+            world.fail(reason, new IllegalStateException(reason));
+        }
+    }
+
     VirtualRpc virtualRpc() {
         return rpc;
     }
@@ -115,11 +124,13 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         } else if (alive) {
             long startNanos = taskTimer == null ? 0 : System.nanoTime();
             onWorker = false;
+            running = true;
             try {
                 task.run();
             } catch (RuntimeException | Error thrown) {
                 stop("a task threw", thrown);
             }
+            running = false;
             if (taskTimer != null && !onWorker) {
                 taskTimer.accept(System.nanoTime() - startNanos);
             }

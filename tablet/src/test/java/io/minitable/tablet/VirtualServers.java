@@ -90,6 +90,9 @@ final class VirtualServers {
             cluster = new FixedCluster(process, List.of("controller"));
             cluster.publish(catalog);
             role = TabletRole.start(process, cluster, log, store, AsideFolder.in(aside));
+            if (store instanceof MemoryStore memory) {
+                memory.beforeEachRead(() -> started.requireOffLoop("it read the tablet store"));
+            }
         }
 
         NodeRef node() {

@@ -55,8 +55,11 @@ public final class SimulatedNode {
                 agent,
                 switch (role) {
                     case CONTROLLER -> ControllerRole.start(process, agent, disks.log());
-                    case TABLET ->
-                        TabletRole.start(process, agent, disks.log(), disks.rows(), AsideFolder.in(disks.aside()));
+                    case TABLET -> {
+                        Role tablets = TabletRole.start(process, agent, disks.log(), disks.rows(), AsideFolder.in(disks.aside()));
+                        disks.rows().beforeEachRead(() -> process.requireOffLoop("it read the tablet store"));
+                        yield tablets;
+                    }
                     case SAMPLE -> SampleServer.start(process, agent, disks.samples());
                     default -> agent;
                 });

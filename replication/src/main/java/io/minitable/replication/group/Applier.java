@@ -129,11 +129,12 @@ final class Applier<R> {
     /** Applies what it can. Those who are answered may propose, and so call this again. */
     void apply() {
         for (int count = 0; !busy && machine != null && isNextReady() && !machine.isBacklogged(); count++) {
-            GroupEntry entry = readBack.isEmpty() ? log.cached(appliedIndex + 1) : readBack.remove();
+            GroupEntry entry = readBack.isEmpty() ? log.cached(appliedIndex + 1) : readBack.getFirst();
             busy = true;
             if (entry == null) {
                 read();
-            } else {
+            } else if (isPrepared(machine, entry)) {
+                readBack.poll();
                 apply(machine, entry);
                 busy = count == ENTRIES_A_TURN;
                 if (busy) {
@@ -156,6 +157,23 @@ final class Applier<R> {
             }
             resume();
         });
+    }
+
+    /** If it is not, this resumes once it is. */
+    private boolean isPrepared(StateMachine<R> target, GroupEntry entry) {
+        if (entry.getCommand().isEmpty()) {
+            return true;
+        }
+        try {
+            CompletableFuture<Void> prepared = target.prepare(entry.getIndex(), entry.getCommand());
+            if (prepared.isDone()) {
+                return true;
+            }
+            prepared.thenRun(() -> environment.loop().execute(this::resume));
+            return false;
+        } catch (RuntimeException broken) {
+            throw environment.halt("group " + log.groupId() + " failed to prepare entry " + entry.getIndex(), broken);
+        }
     }
 
     private void resume() {

@@ -47,10 +47,16 @@ final class LogRemainder<R> {
         } else if (machine.isBacklogged()) {
             environment.loop().schedule(BACKLOG_PAUSE, this::step);
         } else {
-            GroupEntry entry = unapplied.remove();
+            GroupEntry entry = unapplied.getFirst();
             if (!entry.getCommand().isEmpty()) {
+                CompletableFuture<Void> prepared = machine.prepare(entry.getIndex(), entry.getCommand());
+                if (!prepared.isDone()) {
+                    prepared.thenRun(() -> environment.loop().execute(this::step));
+                    return;
+                }
                 machine.apply(entry.getIndex(), entry.getCommand());
             }
+            unapplied.remove();
             environment.loop().execute(this::step);
         }
     }

@@ -173,6 +173,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 .build();
     }
 
+    @Override
     public CompletableFuture<Void> prepare(long index, ByteString entry) {
         return retired ? Futures.done() : prepared(index, entry).rows().loaded();
     }

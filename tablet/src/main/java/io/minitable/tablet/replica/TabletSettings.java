@@ -1,5 +1,7 @@
 package io.minitable.tablet.replica;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import io.minitable.core.Settings;
 import io.minitable.tablet.storage.StoreOptions;
 import java.time.Duration;
@@ -30,6 +32,12 @@ public record TabletSettings(
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
                         settings.bytes("tablet.write_buffer_bytes", StoreOptions.DEFAULT.writeBufferBytes()),
-                        settings.bytes("tablet.cache_bytes", StoreOptions.DEFAULT.cacheBytes())));
+                        settings.bytes("tablet.cache_bytes", defaultCacheBytes())));
+    }
+
+    /** The most is about what the filters and indexes of a full server take. Rows are left to the page cache. */
+    private static long defaultCacheBytes() {
+        long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp(memoryBytes / 20, StoreOptions.DEFAULT.cacheBytes(), 400L << 20);
     }
 }
