@@ -1,5 +1,7 @@
 package io.minitable.tablet.replica;
 
+import java.util.ArrayList;
+import io.minitable.protocol.ClientRecord;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -23,6 +25,7 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
     private final StoreKeeper keeper;
     private final TransferPace pace;
     private final TabletSnapshotHeader header;
+    private final List<ClientRecord> clients = new ArrayList<>();
     private long logFrom;
 
     IncomingSnapshot(Replicas replicas, StoreKeeper keeper, TransferPace pace, TabletSnapshotHeader header) {
@@ -48,6 +51,9 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
             requireWanted();
             TabletSnapshotChunk chunk = Formats.parse(TabletSnapshotChunk.parser(), bytes);
             Space space = Space.valueOf(chunk.getSpace());
+            if (space == Space.STATE) {
+                chunk.getValuesList().forEach(value -> clients.add(Formats.parse(ClientRecord.parser(), value)));
+            }
             keeper.store().write(batch -> {
                 for (int i = 0; i < chunk.getKeysCount(); i++) {
                     batch.put(
@@ -70,7 +76,7 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
             TabletProgress progress =
                     header.getProgress().toBuilder().setAppliedIndex(index).build();
             Tablet tablet = StoredTablets.complete(
-                    keeper.store(), record().toBuilder().setLogFrom(logFrom).build(), progress);
+                    keeper.store(), record().toBuilder().setLogFrom(logFrom).build(), progress, clients);
             Replica replica = replicas.add(tablet);
             return keeper.flush().thenApply(_ -> {
                 if (!replicas.holds(replica)) {

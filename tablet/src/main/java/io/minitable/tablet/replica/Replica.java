@@ -46,6 +46,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Tablet tablet;
+    private final ProposalTurns turns;
     private final Proposer proposer;
     private final PinSteps pinSteps;
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
@@ -67,6 +68,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         this.clock = clock;
         this.keeper = keeper;
         this.tablet = tablet;
+        this.turns = turns;
         this.proposer = new Proposer(environment, turns, clock, keeper, this);
         this.pinSteps = new PinSteps(environment.loop(), proposer);
     }
@@ -124,7 +126,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** The same, and not before some rows are loaded. */
     public CompletableFuture<Void> awaitReadable(CompletableFuture<Void> loaded) {
-        return (leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader())).thenCompose(_ -> loaded).thenRun(this::requireReadable);
+        // At a turn, the round that confirms the leader shares the messages of that turn's entries.
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        turns.atNextTurn(() -> Futures.complete(turn));
+        return turn.thenCompose(_ -> leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader())).thenCompose(_ -> loaded).thenRun(this::requireReadable);
     }
 
     private void requireReadable() {

@@ -156,7 +156,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** Makes a new tablet of a withdrawn replica's rows. */
     Replica succeed(Replica survivor, TabletDescriptor successor) {
         retire(survivor);
-        return add(StoredTablets.succeed(store, survivor.tablet(), successor));
+        return add(StoredTablets.succeed(survivor.tablet(), successor));
     }
 
     Replica add(Tablet tablet) {

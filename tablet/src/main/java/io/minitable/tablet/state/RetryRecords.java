@@ -47,11 +47,15 @@ final class RetryRecords {
                 records.add(Formats.parse(ClientRecord.parser(), cursor.value()));
             }
         }
-        records.sort(Comparator.comparingLong(ClientRecord::getUsedAt));
-        return new RetryRecords(records, horizon);
+        return of(records, horizon);
     }
 
-    /** A copy for the child of a split, none of which is saved yet. */
+    /** Takes records that are saved already, in any order. */
+    static RetryRecords of(List<ClientRecord> records, long horizon) {
+        return new RetryRecords(records.stream().sorted(Comparator.comparingLong(ClientRecord::getUsedAt)).toList(), horizon);
+    }
+
+    /** A copy for another tablet, none of which is saved yet. */
     RetryRecords copy() {
         RetryRecords copy = new RetryRecords(clients.values(), horizon);
         copy.unsaved.addAll(clients.keySet());

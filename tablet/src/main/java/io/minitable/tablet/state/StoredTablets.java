@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.protocol.ClientRecord;
 import io.minitable.core.HashBand;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.GroupMembers;
@@ -24,7 +25,7 @@ public final class StoredTablets {
     public static Tablet create(Store store, TabletDescriptor tablet) {
         TabletRecord.Builder empty =
                 TabletRecord.newBuilder().setFormatVersion(Formats.VERSION).setTableId(tablet.getTableId());
-        return complete(store, founded(empty, tablet), TabletProgress.getDefaultInstance());
+        return complete(store, founded(empty, tablet), TabletProgress.getDefaultInstance(), List.of());
     }
 
     /** The change log may hold records of the tablet that had the keys before, which a history of its own tells apart. */
@@ -50,33 +51,8 @@ public final class StoredTablets {
     }
 
     /** Gives a tablet's rows, time and retry records to a new tablet, in one batch that also ends the old one. */
-    public static Tablet succeed(Store store, Tablet old, TabletDescriptor successor) {
-        TabletRecord record = founded(old.record().toBuilder().setLogFrom(old.last()), successor);
-        long id = record.getTabletId();
-        TabletProgress progress;
-        try (FrozenTablet frozen = old.freeze()) {
-            progress = frozen.header().getProgress().toBuilder()
-                    .clearAppliedIndex()
-                    .build();
-        }
-        RetryRecords retries =
-                RetryRecords.load(store, old.id(), progress.getRetryHorizon()).copy();
-        store.write(batch -> {
-            batch.delete(StateKeys.everything(old.id()));
-            batch.put(Space.STATE, StateKeys.record(id), record.toByteArray());
-            retries.save(batch, id, progress.getLast());
-            batch.put(
-                    Space.STATE,
-                    StateKeys.progress(id),
-                    progress.toBuilder()
-                            .setRetryHorizon(retries.horizon())
-                            .build()
-                            .toByteArray());
-        });
-        return Tablet.open(
-                store,
-                record,
-                progress.toBuilder().setRetryHorizon(retries.horizon()).build());
+    public static Tablet succeed(Tablet old, TabletDescriptor successor) {
+        return old.succeededBy(founded(old.record().toBuilder().setLogFrom(old.last()), successor));
     }
 
     /** The tablets that survived a restart. What a snapshot left unfinished is erased. */
@@ -114,11 +90,9 @@ public final class StoredTablets {
         store.write(batch -> batch.put(Space.STATE, StateKeys.record(record.getTabletId()), incomplete));
     }
 
-    /** Makes a tablet of the entries that are already in the store. */
-    public static Tablet complete(Store store, TabletRecord record, TabletProgress progress) {
-        Tablet tablet = Tablet.open(store, record, progress);
-        store.write(tablet::save);
-        return tablet;
+    /** Makes a tablet of the entries that are already in the store, which include these retry records. */
+    public static Tablet complete(Store store, TabletRecord record, TabletProgress progress, List<ClientRecord> clients) {
+        return Tablet.found(store, record, progress, RetryRecords.of(clients, progress.getRetryHorizon()), _ -> {});
     }
 
     /** Deletes a tablet's state and rows. Its change records stay true, and are left to age out of the log. */

@@ -88,6 +88,18 @@ public final class Tablet {
                 .build();
     }
 
+    /** Stores a tablet that has finished all its entries, and whose rows are in the store. */
+    static Tablet found(Store store, TabletRecord record, TabletProgress progress, RetryRecords retries, Consumer<Batch> sameBatch) {
+        var tablet = new Tablet(store, record, progress, retries, new ChangeTail(progress.getLast()));
+        store.write(sameBatch.andThen(tablet::save));
+        return tablet;
+    }
+
+    /** Hands its rows, time and retry records to a tablet with this record, in one batch that also ends this one. */
+    Tablet succeededBy(TabletRecord successor) {
+        return found(store, successor, progress(0), retries.copy(), batch -> batch.delete(StateKeys.everything(id())));
+    }
+
     public static MinitableException sealedError() {
         return SqlState.UNDEFINED_TABLE.error("the table was dropped or truncated");
     }
@@ -220,7 +232,7 @@ public final class Tablet {
         saveRecord(batch);
     }
 
-    void save(Batch batch) {
+    private void save(Batch batch) {
         saveRecord(batch);
         saveProgress(batch, appliedIndex);
     }

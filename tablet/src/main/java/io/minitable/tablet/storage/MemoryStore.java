@@ -45,15 +45,9 @@ public final class MemoryStore implements Store {
         return rowReads;
     }
 
-    /** Runs the check before each read of rows or changes. */
+    /** Runs the check before each read that could wait for a real disk. */
     public void beforeEachRead(Runnable check) {
         beforeRead = check;
-    }
-
-    private void noteRead(Space space) {
-        if (space != Space.STATE) {
-            beforeRead.run();
-        }
     }
 
     public void setBacklogged(boolean backlogged) {
@@ -67,7 +61,7 @@ public final class MemoryStore implements Store {
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
         verify(space);
-        noteRead(space);
+        beforeRead.run();
         rowReads += space == Space.ROWS ? 1 : 0;
         return current.get(space, key);
     }
@@ -75,7 +69,7 @@ public final class MemoryStore implements Store {
     @Override
     public StoreCursor cursor(Span span) {
         verify(span.space());
-        noteRead(span.space());
+        beforeRead.run();
         return current.cursor(span);
     }
 
@@ -110,7 +104,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public long approximateBytes(Span span) {
-        noteRead(span.space());
+        beforeRead.run();
         return current.entries(span).entrySet().stream()
                 .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
                 .sum();
