@@ -51,7 +51,13 @@ final class Attempts {
             routes.refresh(key);
         }
         if (routes.tableIsGone()) {
-            giveUp.accept(SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"));
+            routes.refresh(key).thenRun(() -> {
+                if (routes.tableIsGone()) {
+                    giveUp.accept(SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"));
+                } else {
+                    retry(key, cause, attempt, giveUp);
+                }
+            });
         } else if (!isPassing(cause)) {
             giveUp.accept(cause);
         } else if (!backoff.retry(attempt)) {

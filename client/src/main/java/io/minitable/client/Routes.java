@@ -89,7 +89,7 @@ final class Routes {
         return tableId;
     }
 
-    /** Whether the controllers have said that the table was dropped or truncated. */
+    /** Whether the controllers last said that there is no such table. One that they forgot can be recovered. */
     boolean tableIsGone() {
         return tableIsGone;
     }
@@ -153,6 +153,7 @@ final class Routes {
                     .call(RoutingMethods.LOCATE, request, LOCATE_TIMEOUT)
                     .handle((response, failure) -> {
                         if (failure == null) {
+                            tableIsGone = false;
                             abandon(response.getAbandonedTabletIdsList());
                             learn(response.getRoutesList(), false);
                         } else if (MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)) {

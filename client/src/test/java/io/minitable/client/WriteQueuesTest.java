@@ -46,6 +46,7 @@ class WriteQueuesTest {
     private final Table table =
             client.table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
     private final LocateResponse.Builder routes = LocateResponse.newBuilder();
+    private boolean forgotten;
 
     private record Arrival(WriteRequest request, CompletableFuture<WriteResponse> answer) {
         void commit() {
@@ -75,7 +76,7 @@ class WriteQueuesTest {
                     .setKeys(Messages.of(keys))
                     .addReplicas(server.self()));
         }
-        server.rpc().serve(RoutingMethods.LOCATE, _ -> CompletableFuture.completedFuture(routes.build()));
+        server.rpc().serve(RoutingMethods.LOCATE, _ -> forgotten ? CompletableFuture.failedFuture(SqlState.UNDEFINED_TABLE.error("no such table")) : CompletableFuture.completedFuture(routes.build()));
         server.rpc().serve(TabletMethods.WRITE, request -> {
             arrivals.add(new Arrival(request, new CompletableFuture<>()));
             return arrivals.getLast().answer;
@@ -94,6 +95,22 @@ class WriteQueuesTest {
     private void commit(int arrival) {
         arrivals.get(arrival).commit();
         world.runFor(A_MOMENT);
+    }
+
+    @Test
+    void aTableThatTheControllersForgotIsUsedAgainOnceItIsRecovered() {
+        forgotten = true;
+        assertThat(write("~ has no route")).isCompletedExceptionally();
+        forgotten = false;
+        world.runFor(Duration.ofMillis(500));
+
+        CompletableFuture<WriteResult> write = write("a1");
+        arrivals.get(0).answer.completeExceptionally(SqlState.UNAVAILABLE.error("not now"));
+        world.runFor(Duration.ofMillis(500));
+        assertThat(write).isNotDone();
+
+        commit(1);
+        assertThat(write).isCompleted();
     }
 
     @Test
