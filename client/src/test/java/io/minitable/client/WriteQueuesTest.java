@@ -76,7 +76,12 @@ class WriteQueuesTest {
                     .setKeys(Messages.of(keys))
                     .addReplicas(server.self()));
         }
-        server.rpc().serve(RoutingMethods.LOCATE, _ -> forgotten ? CompletableFuture.failedFuture(SqlState.UNDEFINED_TABLE.error("no such table")) : CompletableFuture.completedFuture(routes.build()));
+        server.rpc()
+                .serve(
+                        RoutingMethods.LOCATE,
+                        _ -> forgotten
+                                ? CompletableFuture.failedFuture(SqlState.UNDEFINED_TABLE.error("no such table"))
+                                : CompletableFuture.completedFuture(routes.build()));
         server.rpc().serve(TabletMethods.WRITE, request -> {
             arrivals.add(new Arrival(request, new CompletableFuture<>()));
             return arrivals.getLast().answer;

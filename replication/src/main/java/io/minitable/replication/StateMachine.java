@@ -1,10 +1,10 @@
 package io.minitable.replication;
 
-import io.minitable.rpc.Futures;
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.rpc.Futures;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One replica's state. An exception from any method halts the node.

@@ -56,7 +56,8 @@ public final class SimulatedNode {
                 switch (role) {
                     case CONTROLLER -> ControllerRole.start(process, agent, disks.log());
                     case TABLET -> {
-                        Role tablets = TabletRole.start(process, agent, disks.log(), disks.rows(), AsideFolder.in(disks.aside()));
+                        Role tablets = TabletRole.start(
+                                process, agent, disks.log(), disks.rows(), AsideFolder.in(disks.aside()));
                         disks.rows().beforeEachRead(() -> process.requireOffLoop("it read the tablet store"));
                         yield tablets;
                     }

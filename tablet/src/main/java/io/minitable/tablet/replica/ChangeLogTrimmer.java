@@ -1,12 +1,12 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.rpc.Worker;
-import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Worker;
 import io.minitable.tablet.state.ChangeLog;
 import io.minitable.tablet.storage.StoreCursor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -37,7 +37,8 @@ public final class ChangeLogTrimmer {
     }
 
     public static void start(Environment environment, Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
-        ChangeLogTrimmer trimmer = new ChangeLogTrimmer(environment.newWorker("tablet-trim", 1), replicas, keeper, settings);
+        ChangeLogTrimmer trimmer =
+                new ChangeLogTrimmer(environment.newWorker("tablet-trim", 1), replicas, keeper, settings);
         Gauge.builder("minitable.tablet.change.log.bytes", trimmer.bytes::get)
                 .description("The size of the node's change log")
                 .register(environment.meters());
@@ -95,7 +96,11 @@ public final class ChangeLogTrimmer {
     /** A table with nothing to drop keeps its completeness, so an idle one never needs a snapshot. */
     private Cut cutAt(List<Long> tableIds, long timestamp) {
         long at = Math.max(cut, ChangeLog.periodStart(timestamp));
-        return new Cut(at, tableIds.stream().filter(tableId -> hasChangesBefore(tableId, at)).toList());
+        return new Cut(
+                at,
+                tableIds.stream()
+                        .filter(tableId -> hasChangesBefore(tableId, at))
+                        .toList());
     }
 
     private boolean hasChangesBefore(long tableId, long timestamp) {

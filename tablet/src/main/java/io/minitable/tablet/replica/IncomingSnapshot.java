@@ -1,10 +1,9 @@
 package io.minitable.tablet.replica;
 
-import java.util.ArrayList;
-import io.minitable.protocol.ClientRecord;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletSnapshotChunk;
@@ -16,6 +15,7 @@ import io.minitable.tablet.state.StoredTablets;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Space;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,5 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.tablet.storage.RowLoader;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -14,6 +13,7 @@ import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
+import io.minitable.tablet.storage.RowLoader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +42,11 @@ public final class Proposer {
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
     private static final long BRANCH_AFTER_MICROS = 2 * Micros.PER_SECOND;
 
-    private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<Void> loaded, CompletableFuture<WriteResult> result) {}
+    private record Waiting(
+            WriteRequest request,
+            long sinceNanos,
+            CompletableFuture<Void> loaded,
+            CompletableFuture<WriteResult> result) {}
 
     private final Loop loop;
     private final RandomGenerator random;

@@ -47,8 +47,9 @@ final class ReadAhead {
                 Key key = Key.from(mutation.getKey());
                 hashes.add(key.hash());
                 boolean untouched = hashesInFlight.add(hashes.getLast(), 1) == 0;
-                TabletCommand.KnownRow row =
-                        untouched && budgetBytes > 0 ? tablet.rowFor(mutation, key, hashes.getLast(), loader::isInMemory) : null;
+                TabletCommand.KnownRow row = untouched && budgetBytes > 0
+                        ? tablet.rowFor(mutation, key, hashes.getLast(), loader::isInMemory)
+                        : null;
                 if (row != null) {
                     budgetBytes -= row.getSerializedSize();
                     if (budgetBytes >= 0) {

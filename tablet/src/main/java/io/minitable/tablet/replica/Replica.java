@@ -1,11 +1,8 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.tablet.state.Rows;
-import io.minitable.core.Key;
-import io.minitable.rpc.Futures;
-import io.minitable.tablet.storage.RowLoader;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.protocol.GroupMembers;
@@ -20,14 +17,17 @@ import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.SnapshotSource;
 import io.minitable.replication.StateMachine;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.FrozenTablet;
+import io.minitable.tablet.state.Rows;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
+import io.minitable.tablet.storage.RowLoader;
 import io.minitable.tablet.storage.StoreException;
 import java.util.Collections;
 import java.util.List;
@@ -129,7 +129,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         // At a turn, the round that confirms the leader shares the messages of that turn's entries.
         CompletableFuture<Void> turn = new CompletableFuture<>();
         turns.atNextTurn(() -> Futures.complete(turn));
-        return turn.thenCompose(_ -> leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader())).thenCompose(_ -> loaded).thenRun(this::requireReadable);
+        return turn.thenCompose(
+                        _ -> leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader()))
+                .thenCompose(_ -> loaded)
+                .thenRun(this::requireReadable);
     }
 
     private void requireReadable() {
@@ -143,7 +146,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** Starts to load rows for {@link Tablet#get}. */
     public RowLoader.Hold hold(List<Key> keys) {
-        return keeper.loader().hold(keys.stream().map(key -> Rows.locate(tableId(), key, key.hash())).toList());
+        return keeper.loader()
+                .hold(keys.stream()
+                        .map(key -> Rows.locate(tableId(), key, key.hash()))
+                        .toList());
     }
 
     public NotLeaderException notLeader() {
@@ -187,7 +193,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (prepared == null || prepared.index() != index) {
             forgetPrepared();
             TabletCommand command = Formats.parse(TabletCommand.parser(), entry);
-            prepared = new Prepared(index, command, keeper.loader().hold(tablet.rowsToRead(command.getWritesList(), command.getKnownRowsList())));
+            prepared = new Prepared(
+                    index,
+                    command,
+                    keeper.loader().hold(tablet.rowsToRead(command.getWritesList(), command.getKnownRowsList())));
         }
         return prepared;
     }

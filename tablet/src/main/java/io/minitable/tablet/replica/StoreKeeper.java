@@ -1,12 +1,12 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.tablet.storage.RowLoader;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.storage.BufferedStore;
+import io.minitable.tablet.storage.RowLoader;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreException;
@@ -53,7 +53,8 @@ public final class StoreKeeper {
                 task -> inserter.run(task::run).whenComplete((_, failure) -> haltUnlessWatched("written to", failure)),
                 settings.store().runBytes());
         this.settings = settings;
-        this.loader = new RowLoader(environment, this.store, settings.proposalInterval().dividedBy(2));
+        this.loader = new RowLoader(
+                environment, this.store, settings.proposalInterval().dividedBy(2));
         this.flusher = environment.newWorker("tablet-flush", 1);
         this.janitor = environment.newWorker("tablet-janitor", 1);
         this.health = store.health();
@@ -134,7 +135,9 @@ public final class StoreKeeper {
 
     /** Whether there is room for users' writes and for snapshots, beside what is already committed. */
     boolean takesNewWork() {
-        return health.backlog() == StoreHealth.Backlog.NONE && store.backlog() == StoreHealth.Backlog.NONE && canWrite();
+        return health.backlog() == StoreHealth.Backlog.NONE
+                && store.backlog() == StoreHealth.Backlog.NONE
+                && canWrite();
     }
 
     public long freeBytes() {

@@ -1,9 +1,9 @@
 package io.minitable.tablet.replica;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import io.minitable.core.Settings;
 import io.minitable.tablet.storage.StoreOptions;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -37,7 +37,8 @@ public record TabletSettings(
 
     /** The most is about what the filters and indexes of a full server take. Rows are left to the page cache. */
     private static long defaultCacheBytes() {
-        long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return Math.clamp(memoryBytes / 20, StoreOptions.DEFAULT.cacheBytes(), 400L << 20);
     }
 }

@@ -1,6 +1,5 @@
 package io.minitable.tablet.server;
 
-import io.minitable.tablet.storage.RowLoader;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -26,6 +25,7 @@ import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.storage.RowLoader;
 import io.minitable.tablet.storage.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -204,7 +204,8 @@ public final class ReadService {
     }
 
     private MinitableException tooManyReads() {
-        return SqlState.OVERLOADED.error("tablet server " + environment.self().getName() + " has too many reads in hand");
+        return SqlState.OVERLOADED.error(
+                "tablet server " + environment.self().getName() + " has too many reads in hand");
     }
 
     private static long size(StoredRow row) {

@@ -52,7 +52,11 @@ final class RetryRecords {
 
     /** Takes records that are saved already, in any order. */
     static RetryRecords of(List<ClientRecord> records, long horizon) {
-        return new RetryRecords(records.stream().sorted(Comparator.comparingLong(ClientRecord::getUsedAt)).toList(), horizon);
+        return new RetryRecords(
+                records.stream()
+                        .sorted(Comparator.comparingLong(ClientRecord::getUsedAt))
+                        .toList(),
+                horizon);
     }
 
     /** A copy for another tablet, none of which is saved yet. */

@@ -1,21 +1,21 @@
 package io.minitable.tablet.state;
 
-import io.minitable.protocol.WriteRequest;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.Key;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand.KnownRow;
 import io.minitable.protocol.TabletRecord;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.StoreReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds as much of a stored row as a mutation needs: from its log entry if the leader put it there, or else the store. */

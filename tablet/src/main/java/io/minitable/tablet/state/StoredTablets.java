@@ -1,8 +1,8 @@
 package io.minitable.tablet.state;
 
-import io.minitable.protocol.ClientRecord;
 import io.minitable.core.HashBand;
 import io.minitable.protocol.AbandonReplicaRequest;
+import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletProgress;
@@ -91,7 +91,8 @@ public final class StoredTablets {
     }
 
     /** Makes a tablet of the entries that are already in the store, which include these retry records. */
-    public static Tablet complete(Store store, TabletRecord record, TabletProgress progress, List<ClientRecord> clients) {
+    public static Tablet complete(
+            Store store, TabletRecord record, TabletProgress progress, List<ClientRecord> clients) {
         return Tablet.found(store, record, progress, RetryRecords.of(clients, progress.getRetryHorizon()), _ -> {});
     }
 

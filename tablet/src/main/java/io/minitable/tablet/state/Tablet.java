@@ -1,6 +1,5 @@
 package io.minitable.tablet.state;
 
-import java.util.function.Predicate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,12 @@ public final class Tablet {
     }
 
     /** Stores a tablet that has finished all its entries, and whose rows are in the store. */
-    static Tablet found(Store store, TabletRecord record, TabletProgress progress, RetryRecords retries, Consumer<Batch> sameBatch) {
+    static Tablet found(
+            Store store,
+            TabletRecord record,
+            TabletProgress progress,
+            RetryRecords retries,
+            Consumer<Batch> sameBatch) {
         var tablet = new Tablet(store, record, progress, retries, new ChangeTail(progress.getLast()));
         store.write(sameBatch.andThen(tablet::save));
         return tablet;

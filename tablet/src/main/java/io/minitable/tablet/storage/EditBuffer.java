@@ -1,11 +1,11 @@
 package io.minitable.tablet.storage;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The latest edit of each key, in no order until it is replayed. While it does not change, any thread may read it. */
 final class EditBuffer implements Batch {

@@ -65,7 +65,10 @@ final class PackedEdits {
     }
 
     List<byte[]> keysIn(Span span) {
-        return latest().stream().map(Located::key).filter(key -> span.contains(span.space(), key)).toList();
+        return latest().stream()
+                .map(Located::key)
+                .filter(key -> span.contains(span.space(), key))
+                .toList();
     }
 
     private List<Located> latest() {

@@ -69,7 +69,8 @@ class RowLoaderTest {
     void rowsPastTheBoundAreNotKeptAndReleasingMakesRoom() {
         var row = new byte[1 << 20];
         int fitting = (int) (HeldRows.MAX_BYTES / row.length);
-        List<byte[]> keys = IntStream.range(0, 2 * fitting).mapToObj(Ints::toByteArray).toList();
+        List<byte[]> keys =
+                IntStream.range(0, 2 * fitting).mapToObj(Ints::toByteArray).toList();
         below.write(batch -> keys.forEach(key -> batch.put(Space.ROWS, key, row)));
         for (int round = 0; round < 2; round++) {
             RowLoader.Hold hold = loader.hold(keys);

@@ -201,7 +201,8 @@ public final class RocksStore implements Store {
                     && rocks.getLongProperty(rows, "rocksdb.estimate-pending-compaction-bytes") > 0;
             return new StoreHealth(
                     RocksTuning.backlog(buffers, files, inDebt),
-                    buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20) + " MB to merge",
+                    buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20)
+                            + " MB to merge",
                     directory.toFile().getUsableSpace());
         });
     }
