@@ -26,6 +26,7 @@ class RowLoaderTest {
             new BufferedStore(below, task -> process.schedule(Duration.ofNanos(300_000), task), 100);
     private final RowLoader loader = new RowLoader(process, store, Duration.ofMillis(1));
 
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Held(byte[] key, RowLoader.Hold hold) {}
 
     private static Consumer<Batch> randomEdit(Random random) {
