@@ -69,6 +69,7 @@ public final class ReadService {
                 request.getTableId(),
                 request.getTabletId(),
                 KeyRange.only(Key.from(request.getKey())),
+                List.of(),
                 replica -> CompletableFuture.completedFuture(replica.tablet().version()),
                 redirect -> TabletVersion.newBuilder().setRedirect(redirect).build());
     }
