@@ -46,7 +46,6 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Tablet tablet;
-    private final ProposalTurns turns;
     private final Proposer proposer;
     private final PinSteps pinSteps;
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
@@ -68,7 +67,6 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         this.clock = clock;
         this.keeper = keeper;
         this.tablet = tablet;
-        this.turns = turns;
         this.proposer = new Proposer(environment, turns, clock, keeper, this);
         this.pinSteps = new PinSteps(environment.loop(), proposer);
     }
@@ -126,11 +124,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** The same, and not before some rows are loaded. */
     public CompletableFuture<Void> awaitReadable(CompletableFuture<Void> loaded) {
-        // At a turn, the round that confirms the leader shares the messages of that turn's entries.
-        CompletableFuture<Void> turn = new CompletableFuture<>();
-        turns.atNextTurn(() -> Futures.complete(turn));
-        return turn.thenCompose(
-                        _ -> leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader()))
+        return (leading() ? group().readBarrier() : CompletableFuture.<Void>failedFuture(notLeader()))
                 .thenCompose(_ -> loaded)
                 .thenRun(this::requireReadable);
     }
