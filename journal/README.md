@@ -45,6 +45,7 @@ specification that it was built to. None of them is in this repository.
 **The sample store**
 
 - [The layout of a shard](sample-store.md)
+- [Column blocks in place of DuckDB](column-store.md)
 - [Refreshing a panel instead of scanning again](refresh.md)
 - [DuckDB through its JDBC driver](duckdb-driver.md)
 - [A wrong count when memory ran out](memory-shortage.md)

@@ -129,6 +129,10 @@ public final class BlockWriter {
         return this;
     }
 
+    public long weight() {
+        return footer.getWeight();
+    }
+
     public int sizeBytes() {
         return sizeBytes;
     }

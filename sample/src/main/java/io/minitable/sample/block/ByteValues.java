@@ -1,20 +1,22 @@
 package io.minitable.sample.block;
 
-import java.util.Arrays;
-
 /** The values of a {@link BytesColumn} in the making. Rows are set in any order, once each. The others are NULL. */
 public final class ByteValues {
+    /** Small enough that the collector treats it as an ordinary object. */
+    private static final int MAX_CHUNK_BYTES = 128 << 10;
+
+    final byte[][] arrays;
     final int[] offsets;
     final int[] lengths;
     final long[] nulls;
-    byte[] bytes;
-    int usedBytes;
+    private byte[] chunk = {};
+    private int usedBytes;
 
     public ByteValues(int rowCount) {
+        this.arrays = new byte[rowCount][];
         this.offsets = new int[rowCount];
         this.lengths = new int[rowCount];
         this.nulls = Bitmaps.all(rowCount);
-        this.bytes = new byte[rowCount * 16];
     }
 
     public int rowCount() {
@@ -26,14 +28,20 @@ public final class ByteValues {
     }
 
     public void set(int row, byte[] source, int offset, int length) {
-        int end = Math.addExact(usedBytes, length);
-        if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
+        if (length > chunk.length - usedBytes) {
+            chunk = new byte[Math.max(length, Math.clamp(chunk.length * 4L, 256, MAX_CHUNK_BYTES))];
+            usedBytes = 0;
         }
-        System.arraycopy(source, offset, bytes, usedBytes, length);
-        offsets[row] = usedBytes;
+        System.arraycopy(source, offset, chunk, usedBytes, length);
+        share(row, chunk, usedBytes, length);
+        usedBytes += length;
+    }
+
+    /** As {@link #set}, but with no copy, so the array must not change. */
+    void share(int row, byte[] source, int offset, int length) {
+        arrays[row] = source;
+        offsets[row] = offset;
         lengths[row] = length;
-        usedBytes = end;
         Bitmaps.clear(nulls, row);
     }
 }

@@ -112,7 +112,7 @@ public final class Dictionary {
     private synchronized void addSome(ByteValues values, int from, int to, long[] codes) {
         for (int row = from; row < to; row++) {
             if (!Bitmaps.get(values.nulls, row)) {
-                codes[row] = codeOf(values.bytes, values.offsets[row], values.lengths[row]);
+                codes[row] = codeOf(values.arrays[row], values.offsets[row], values.lengths[row]);
             }
         }
     }

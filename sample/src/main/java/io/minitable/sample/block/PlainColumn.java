@@ -81,7 +81,9 @@ public final class PlainColumn implements BytesColumn {
                 out.writeUInt32NoTag(values.lengths[row]);
             }
             for (int row = from; row < to; row++) {
-                out.writeRawBytes(values.bytes, values.offsets[row], values.lengths[row]);
+                if (values.lengths[row] > 0) {
+                    out.writeRawBytes(values.arrays[row], values.offsets[row], values.lengths[row]);
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -246,6 +246,9 @@ final class OpenReplica {
 
     private record Wanted(SnapshotChunk chunk, KeyRange keys) {
         Snapshot snapshot() {
+            if (keys.equals(Messages.range(chunk.getKeys()))) {
+                return new Snapshot(keys, chunk.getAt(), chunk.getRowsList());
+            }
             List<StoredRow> rows = chunk.getRowsList().stream()
                     .filter(row -> keys.contains(Key.from(row.getKey())))
                     .toList();

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * appends and reads go on beside them. After one of those has thrown, the store is closed and never used again.
  */
 public interface ShardStore extends AutoCloseable {
-    /** All the rows of some keys, as of a timestamp. */
+    /** All the rows of some keys, in order, as of a timestamp. */
     record Snapshot(KeyRange keys, long at, List<StoredRow> rows) {}
 
     /** The store as it was at one moment, until it is saved. */
@@ -81,7 +81,7 @@ public interface ShardStore extends AutoCloseable {
      */
     Checkpoint checkpoint(Map<Long, KeyRangeMap<Long>> frontiers);
 
-    /** About how many rows have been written since the last checkpoint began. It never blocks. */
+    /** The work since the last checkpoint began, as a number of changes. It never blocks. */
     long unsavedRows();
 
     /**

@@ -42,6 +42,9 @@ final class BlockFiles {
     /** The numbers of retired blocks whose files may still be there. */
     private final Set<Long> garbage = ConcurrentHashMap.newKeySet();
 
+    /** No checkpoint names a block that was made later, so its file can go as soon as it does. */
+    private volatile long checkpointedUpTo = Long.MAX_VALUE;
+
     BlockFiles(Path folder, ShardColumns columns, Leases leases, NativeMemory memory) {
         this.folder = folder;
         this.columns = columns;
@@ -58,6 +61,11 @@ final class BlockFiles {
         if (written.sizeBytes() >= MIN_MAPPED_BYTES) {
             try {
                 write(number, written.pieces());
+                // Such a block will last, and a checkpoint that had to sync it would hold snapshots back.
+                if (inBase && written.weight() >= Compaction.SHORT) {
+                    DurableFiles.sync(file(number));
+                    return map(number, inBase, Place.SYNCED_FILE);
+                }
                 return map(number, inBase, Place.FILE);
             } catch (IOException e) {
                 LOG.debug("{} stays in memory", file(number), e);
@@ -136,12 +144,22 @@ final class BlockFiles {
         stored.place = place;
     }
 
+    void checkpointBegins() {
+        checkpointedUpTo = Long.MAX_VALUE;
+    }
+
+    /** Also once the checkpoint that the store opens from has been loaded. */
+    void checkpointEnded() {
+        checkpointedUpTo = leases.now();
+    }
+
     /** For a block that no band has any more. */
     synchronized void retire(StoredBlock stored) {
         inUse.remove(stored);
         if (stored.place == Place.MEMORY) {
             unwrittenBytes.addAndGet(-stored.block.bytes().byteSize());
-        } else {
+        } else if (stored.madeAt <= checkpointedUpTo
+                || !file(stored.number).toFile().delete()) {
             garbage.add(stored.number);
         }
         leases.retire(stored.madeAt, () -> {

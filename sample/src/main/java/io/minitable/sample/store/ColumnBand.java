@@ -1,5 +1,6 @@
 package io.minitable.sample.store;
 
+import com.google.common.collect.Lists;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -25,6 +26,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * encoding of a snapshot or a compaction holds. Any thread may use it, under a lease.
  */
 final class ColumnBand {
+    private static final int MIN_SHARE_ROWS = 2048;
+
     private final ShardColumns columns;
     private final BlockFiles files;
     private final KeyRangeMap<Long> savedFrontiers;
@@ -157,10 +160,11 @@ final class ColumnBand {
         }
     }
 
-    void replace(List<Snapshot> snapshots) {
+    void replace(List<Snapshot> snapshots, Helpers helpers) {
         filling = true;
         List<Part> added = new ArrayList<>();
-        snapshots.forEach(snapshot -> added.addAll(encode(snapshot.rows(), true)));
+        helpers.map(shares(snapshots, helpers.threads() + 1), rows -> encode(rows, true))
+                .forEach(added::addAll);
         synchronized (this) {
             applyUpTo(snapshots.stream().mapToLong(Snapshot::at).max().orElse(Long.MIN_VALUE));
             long aliveBefore = state.aliveRows();
@@ -174,6 +178,15 @@ final class ColumnBand {
             publish(parts, floors);
             rowCount.addAndGet(state.aliveRows() - aliveBefore);
         }
+    }
+
+    /** Cuts the rows into a share for each thread, where there are fewer snapshots than threads. */
+    private static List<List<StoredRow>> shares(List<Snapshot> snapshots, int threads) {
+        int rows = snapshots.stream().mapToInt(each -> each.rows().size()).sum();
+        int size = Math.max(MIN_SHARE_ROWS, Math.ceilDiv(rows, threads));
+        return snapshots.stream()
+                .flatMap(snapshot -> Lists.partition(snapshot.rows(), size).stream())
+                .toList();
     }
 
     private static Part withoutKeys(Part part, KeyRange keys) {

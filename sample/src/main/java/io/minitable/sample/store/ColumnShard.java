@@ -44,8 +44,12 @@ public final class ColumnShard implements ShardStore {
     /** For the queued changes, and again for the blocks that a full disk has left in memory. */
     private static final long MAX_BACKLOG_BYTES = 64L << 20;
 
+    /** Rows that came in bulk or were only copied count as so much less unsaved, since they are cheap to get again. */
+    private static final int BULK_ROWS_FOR_A_CHANGE = 500;
+
     private final Path folder;
     private final Leases leases;
+    private final Helpers helpers;
     private final ShardColumns columns;
     private final BlockFiles files;
     private final Checkpoints checkpoints;
@@ -53,6 +57,7 @@ public final class ColumnShard implements ShardStore {
     private final Map<Long, ColumnBand> bands = new ConcurrentSkipListMap<>();
     private final Map<Leases.Lease, Consumer<MinitableException>> readers = new ConcurrentHashMap<>();
     private final AtomicLong unsavedRows = new AtomicLong();
+    private final AtomicLong copiedRows = new AtomicLong();
 
     /** Shared by all that writes, so that nothing touches the folder once the store is closed. */
     private final ReadWriteLock writing = new ReentrantReadWriteLock();
@@ -61,10 +66,16 @@ public final class ColumnShard implements ShardStore {
     private volatile boolean closed;
 
     /** Opens the folder's last checkpoint, and writes nothing. */
-    ColumnShard(Path folder, Function<Optional<TableSchema>, TableSchema> schema, Leases leases, NativeMemory memory) {
+    ColumnShard(
+            Path folder,
+            Function<Optional<TableSchema>, TableSchema> schema,
+            Leases leases,
+            NativeMemory memory,
+            Helpers helpers) {
         Optional<StoreManifest> manifest = Checkpoints.manifestIn(folder);
         this.folder = folder;
         this.leases = leases;
+        this.helpers = helpers;
         this.columns = new ShardColumns(
                 schema.apply(manifest.map(saved -> Messages.schema(saved.getSchema()))), memory, this::foundDamage);
         this.files = new BlockFiles(folder, columns, leases, memory);
@@ -81,6 +92,7 @@ public final class ColumnShard implements ShardStore {
             files.close();
             throw failure;
         }
+        files.checkpointEnded();
         this.upkeep = new Upkeep(bands.values(), columns.dictionaries(), files.inUse());
     }
 
@@ -235,8 +247,8 @@ public final class ColumnShard implements ShardStore {
     @Override
     public void replace(long bandId, List<Snapshot> snapshots) {
         ColumnBand band = band(bandId);
-        write(() -> band.replace(snapshots));
-        snapshots.forEach(snapshot -> unsavedRows.addAndGet(snapshot.rows().size()));
+        write(() -> band.replace(snapshots, helpers));
+        snapshots.forEach(snapshot -> unsavedRows.addAndGet(snapshot.rows().size() / BULK_ROWS_FOR_A_CHANGE));
     }
 
     @Override
@@ -255,6 +267,7 @@ public final class ColumnShard implements ShardStore {
     public Checkpoint checkpoint(Map<Long, KeyRangeMap<Long>> frontiers) {
         Leases.Lease lease = leases.take();
         unsavedRows.set(0);
+        files.checkpointBegins();
         List<Supplier<BandCheckpoint>> marked = new ArrayList<>();
         frontiers.forEach((bandId, reached) -> {
             ColumnBand band = bands.get(bandId);
@@ -281,6 +294,7 @@ public final class ColumnShard implements ShardStore {
 
             @Override
             public void close() {
+                files.checkpointEnded();
                 lease.close();
             }
         };
@@ -294,7 +308,17 @@ public final class ColumnShard implements ShardStore {
     /** Does one step of the slow upkeep, and gives whether there was one. */
     boolean compactSome() {
         // What a full disk has no room for would only take the memory that changes need.
-        return files.unwrittenBytes() < MAX_BACKLOG_BYTES / 4 && inBackground(() -> upkeep.compactSome(unsavedRows));
+        return files.unwrittenBytes() < MAX_BACKLOG_BYTES / 4 && inBackground(() -> upkeep.compactSome(this::copied));
+    }
+
+    private void copied(int rows) {
+        copiedRows.addAndGet(rows);
+        unsavedRows.addAndGet(rows / BULK_ROWS_FOR_A_CHANGE);
+    }
+
+    /** How many rows the slow upkeep has copied since the store was opened. */
+    long copiedRows() {
+        return copiedRows.get();
     }
 
     private boolean inBackground(Supplier<Boolean> work) {

@@ -24,11 +24,13 @@ import java.util.function.ToLongFunction;
 public final class ColumnStorage implements ShardStorage {
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final int THREADS = 2;
+    private static final int MAX_HELPERS = 3;
 
     private final Environment environment;
     private final ShardFolders folders;
     private final Leases leases = new Leases();
     private final NativeMemory memory;
+    private final Helpers helpers;
     private final Set<ColumnShard> open = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
@@ -40,6 +42,9 @@ public final class ColumnStorage implements ShardStorage {
         this.folders = new ShardFolders(folder);
         this.memory =
                 new NativeMemory(leases, environment.settings().bytes("sample.dictionary_memory", machineBytes / 8));
+        int helperThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2 - 1, 1, MAX_HELPERS);
+        Worker encoder = environment.newBackgroundWorker("sample-encode", helperThreads);
+        this.helpers = new Helpers(task -> encoder.run(task::run), helperThreads);
         Worker applier = environment.newWorker("sample-apply", THREADS);
         Worker compactor = environment.newBackgroundWorker("sample-compact", THREADS);
         repeat(() -> onEachShard(applier, ColumnShard::applySome));
@@ -80,6 +85,7 @@ public final class ColumnStorage implements ShardStorage {
 
     private void registerGauges() {
         gauge("queue.bytes", "Changes that wait to be put in blocks", () -> sum(ColumnShard::queuedBytes));
+        gauge("copied.rows", "Rows that compaction has copied in the open stores", () -> sum(ColumnShard::copiedRows));
         gauge("memory.bytes", "Dictionaries, and blocks that are not mapped files", memory::usedBytes);
         gauge(
                 "blocks",
@@ -110,8 +116,8 @@ public final class ColumnStorage implements ShardStorage {
 
     @Override
     public ColumnShard open(long shardId, TableSchema schema) {
-        var shard =
-                new ColumnShard(Folders.create(folders.store(shardId)), saved -> saved.orElse(schema), leases, memory);
+        var shard = new ColumnShard(
+                Folders.create(folders.store(shardId)), saved -> saved.orElse(schema), leases, memory, helpers);
         try {
             shard.deleteUnsavedFiles();
             shard.setSchema(schema);
@@ -131,7 +137,8 @@ public final class ColumnStorage implements ShardStorage {
                 saved -> saved.orElseThrow(
                         () -> SqlState.INVALID_PARAMETER_VALUE.error(folder + " has no sample store")),
                 leases,
-                new NativeMemory(leases, Long.MAX_VALUE));
+                new NativeMemory(leases, Long.MAX_VALUE),
+                Helpers.NONE);
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 
 /** What a shard does in the background. Each of the two steps is run by one thread at a time, under a lease. */
 final class Upkeep {
@@ -43,7 +43,7 @@ final class Upkeep {
     }
 
     /** Gives whether it did anything, and counts the rows that it has copied. */
-    boolean compactSome(AtomicLong copiedRows) {
+    boolean compactSome(IntConsumer copiedRows) {
         boolean worked = verifyOne();
         boolean seekWaste = mayHaveWaste.getAndSet(false);
         if (seekWaste) {
@@ -56,7 +56,7 @@ final class Upkeep {
                 plan = plan.or(() -> Sweep.plan(state)).or(() -> Compaction.ofWasteful(state, dictionaries));
             }
             if (plan.isPresent()) {
-                copiedRows.addAndGet(band.rewrite(plan.get()));
+                copiedRows.accept(band.rewrite(plan.get()));
                 mayHaveWaste.compareAndSet(false, seekWaste);
                 worked = true;
             }

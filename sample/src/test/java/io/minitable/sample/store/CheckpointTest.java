@@ -143,7 +143,8 @@ class CheckpointTest {
     void aFullDiskPutsOffTheCheckpointAndLosesNothing() throws IOException {
         Path full = Path.of("/dev/full");
         assumeTrue(Files.exists(full));
-        for (int number = 4; number < 30; number++) {
+        int firstFree = files(".block").size() + 1;
+        for (int number = firstFree; number < firstFree + 30; number++) {
             Files.createSymbolicLink(files.resolve(number + ".block"), full);
         }
         Files.createSymbolicLink(files.resolve("manifest.draft"), full);

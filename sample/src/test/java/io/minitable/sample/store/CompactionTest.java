@@ -71,7 +71,6 @@ class CompactionTest {
         int folds = 75;
         try (var store = new ChurnedShard(folder, keys)) {
             store.snapshot(0, keys);
-            long before = store.shard.unsavedRows();
             Moment floor = store.moment();
             for (int fold = 0; fold < folds; fold++) {
                 store.churn(changesAFold);
@@ -84,7 +83,7 @@ class CompactionTest {
                 floor = store.moment();
             }
             store.assertHas(floor);
-            assertThat(store.shard.unsavedRows() - before).isLessThan(8L * folds * changesAFold);
+            assertThat(store.shard.copiedRows()).isLessThan(7L * folds * changesAFold);
             try (ShardView view = store.view(floor.at())) {
                 assertThat(view.slices()).hasSizeLessThan(25);
                 assertThat(view.slices(KeyRange.only(Key.of(keys / 2L))).stream()
