@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * queries want it at a time. Strings are coded while they repeat and their dictionary has room, and are plain otherwise.
  */
 final class BlockResult implements DerivedCache.Entry {
-    /** Fewer rows than this do not show whether values repeat. */
-    private static final int MIN_ROWS_TO_JUDGE = 4096;
-
     private static final double MAX_DISTINCT_SHARE = 0.95;
     private static final int BYTES_A_FAILURE = 4096;
 
@@ -105,7 +102,7 @@ final class BlockResult implements DerivedCache.Entry {
 
     private Outcomes evaluate(
             List<BlockColumn> inputs, int[] rows, Dictionary strings, Evaluator evaluator, Arena arena) {
-        if (derivation.prefix.isEmpty()) {
+        if (derivation.prefix.isEmpty() || !derivation.prefix.get().repeats()) {
             return evaluator.evaluate(derivation, inputs, rows, strings);
         }
         TextPrefix.Distinct cut = derivation.prefix.get().distinct((BytesColumn) inputs.getFirst(), rows, arena);
@@ -118,7 +115,8 @@ final class BlockResult implements DerivedCache.Entry {
     private boolean isPlain(@Nullable Known old, int addedRows, Dictionary distinct) {
         return derivation.result.form() == Form.BYTES
                 && ((old != null && old.column instanceof PlainColumn)
-                        || (addedRows >= MIN_ROWS_TO_JUDGE && distinct.size() > MAX_DISTINCT_SHARE * addedRows)
+                        || (addedRows >= TextPrefix.MIN_ROWS_TO_JUDGE
+                                && distinct.size() > MAX_DISTINCT_SHARE * addedRows)
                         || derivation.sizeBytes() + distinct.valueBytes() > maxDictionaryBytes);
     }
 

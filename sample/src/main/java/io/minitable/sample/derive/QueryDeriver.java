@@ -51,7 +51,9 @@ public final class QueryDeriver implements Deriver, QuerySession {
             case Step.Unnest unnest ->
                 once(step, Unnesting.class, () -> new Unnesting(unnest, this, cache))
                         .apply(source, rows, unlessCancelled);
-            default -> throw new Unsupported("a join");
+            case Step.Join join ->
+                once(step, Joining.class, () -> new Joining(join, cache)).apply(source, rows, unlessCancelled);
+            case Step.Filter _ -> throw new IllegalArgumentException("the executor applies filters");
         }
     }
 

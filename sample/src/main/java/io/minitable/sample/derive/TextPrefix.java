@@ -25,8 +25,12 @@ import java.util.stream.LongStream;
  * and only those go to the engine.
  */
 final class TextPrefix {
+    /** Fewer rows than this do not show whether values repeat. */
+    static final int MIN_ROWS_TO_JUDGE = 4096;
+
     private final byte[] delimiter;
     private final int occurrences;
+    private volatile boolean repeats = true;
 
     /** A column of the distinct prefixes, which ends with a NULL, and each position's row in it. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -62,6 +66,11 @@ final class TextPrefix {
         }
     }
 
+    /** False once most rows of a block have had a prefix of their own. */
+    boolean repeats() {
+        return repeats;
+    }
+
     Distinct distinct(BytesColumn texts, int[] rows, Arena arena) {
         var prefixes = new Dictionary(new ArenaMemory(arena));
         BytesColumn.Reader cells = texts.reader();
@@ -74,6 +83,9 @@ final class TextPrefix {
                 codes[i] = prefixes.add(
                         cells.bytes(), cells.offset(), lengthIn(cells.bytes(), cells.offset(), cells.length()));
             }
+        }
+        if (rows.length >= MIN_ROWS_TO_JUDGE && 2 * prefixes.size() > rows.length) {
+            repeats = false;
         }
         int nullRow = prefixes.size();
         Arrays.setAll(codes, i -> codes[i] < 0 ? nullRow : codes[i]);

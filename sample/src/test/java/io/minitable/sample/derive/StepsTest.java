@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
+import io.minitable.engine.ResultCursor;
+import io.minitable.protocol.RowBatch;
 import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.Slice;
 import io.minitable.sample.block.Values;
 import io.minitable.sample.scan.Source;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,6 +40,9 @@ class StepsTest {
     private static final List<Scalar> OWN = Stream.of("id", "host", "url", "score", "upper(url)")
             .map(Pages::expression)
             .toList();
+
+    private static final List<String> KEYS = List.of(
+            "host", "url", "words", "status::bigint", "id * 1000003", "day", "flag", "price", "left(host, 1)", "raw");
 
     private static Twins twins;
     private final Random random = new Random(1);
@@ -167,5 +175,60 @@ class StepsTest {
                 .isInstanceOfSatisfying(
                         MinitableException.class,
                         failure -> assertThat(failure.state().code()).isEqualTo("22012"));
+    }
+
+    @Test
+    void randomJoinsAgreeWithDuckDb() {
+        for (int round = 0; round < 80; round++) {
+            List<Step.Join.Key> keys = Stream.generate(() -> KEYS.get(random.nextInt(KEYS.size())))
+                    .limit(List.of(0, 1, 1, 1, 1, 2, 2, 3).get(random.nextInt(8)))
+                    .map(sql -> new Step.Join.Key(expression(sql), random.nextBoolean()))
+                    .toList();
+            List<Scalar> values = Stream.concat(
+                            keys.stream().map(Step.Join.Key::value),
+                            Stream.of("tags", "score", "ratio", "at", "uid", "status")
+                                    .map(Pages::expression))
+                    .toList();
+            List<Variable> columns = IntStream.range(0, values.size())
+                    .mapToObj(i -> Columns.added(i, values.get(i).type()))
+                    .toList();
+            String distinct = keys.isEmpty() || random.nextInt(3) == 0
+                    ? ""
+                    : IntStream.rangeClosed(1, keys.size())
+                            .mapToObj(Integer::toString)
+                            .collect(Collectors.joining(", ", "DISTINCT ON (", ") "));
+            twins.plain.execute("CREATE OR REPLACE TEMP TABLE side AS SELECT " + distinct
+                    + IntStream.range(0, values.size())
+                            .mapToObj(i -> Twins.sql(values.get(i)) + " AS p"
+                                    + columns.get(i).id())
+                            .collect(Collectors.joining(", "))
+                    + " FROM pages WHERE p0 % 3 = 0 AND p0 < "
+                    + List.of(0, 1, 12, keys.isEmpty() ? 9 : 120).get(random.nextInt(4)));
+            var join = new Step.Join(random.nextBoolean(), keys, columns, side());
+            String condition = IntStream.range(0, keys.size())
+                    .mapToObj(i -> " AND " + Twins.sql(keys.get(i).value())
+                            + (keys.get(i).matchesNull() ? " IS NOT DISTINCT FROM p" : " = p")
+                            + columns.get(i).id())
+                    .collect(Collectors.joining());
+            List<Scalar> added = new ArrayList<>(columns);
+            Variable tags = columns.get(keys.size());
+            added.add(Scalars.call("upper", Scalars.call("coalesce", tags, Scalar.Constant.text("none"))));
+            added.add(Scalars.call("||", tags, expression("url")));
+            added.add(Scalars.cast(columns.getLast(), SqlType.TEXT));
+            String from = "pages " + (join.keepsUnmatched() ? "LEFT" : "INNER") + " JOIN side ON true" + condition;
+            assertAgree(List.of(join), added, from, 1);
+            twins.put(Pages.rows(random, 1000 + 10L * round, 3, Instant.EPOCH, 9));
+            assertAgree(List.of(join), added, from, 3);
+        }
+    }
+
+    private static Broadcast side() {
+        try (ResultCursor rows = twins.plain.query("FROM side")) {
+            List<RowBatch> batches = new ArrayList<>();
+            while (!rows.exhausted()) {
+                batches.add(rows.nextBatch(1000));
+            }
+            return Broadcast.of(batches);
+        }
     }
 }
