@@ -37,8 +37,8 @@ final class RandomFaults {
 
     private boolean loading = true;
 
-    RandomFaults(long seed) {
-        groups = seed % 2 == 0 ? new TestGroups(seed, 5) : new TestGroups(seed, 5).withArbiters();
+    RandomFaults(long seed, boolean arbiters) {
+        groups = arbiters ? new TestGroups(seed, 5).withArbiters() : new TestGroups(seed, 5);
         world = groups.world;
         random = world.random();
     }

@@ -1,5 +1,7 @@
 package io.minitable.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
@@ -11,9 +13,10 @@ import org.junit.jupiter.api.Test;
 
 /** Set {@code replication.seeds} and {@code replication.first_seed} to run other seeds. */
 class ReplicationSimulationTest {
-    @Test
-    void noSeedDivergesReadsStaleOrSticks() {
-        assertThat(failures(seed -> new RandomFaults(seed).runAndLoseTwoDisks()))
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noSeedDivergesReadsStaleOrSticks(boolean arbiters) {
+        assertThat(failures(seed -> new RandomFaults(seed, arbiters).runAndLoseTwoDisks()))
                 .isEmpty();
     }
 
@@ -22,21 +25,22 @@ class ReplicationSimulationTest {
         assertThat(failures(seed -> new ForgetfulMove(seed).run())).isEmpty();
     }
 
-    @Test
-    void noOldCopyPassesForCurrentInAYoungGroup() {
-        assertThat(failures(seed -> new YoungGroup(seed).run())).isEmpty();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noOldCopyPassesForCurrentInAYoungGroup(boolean arbiters) {
+        assertThat(failures(seed -> new YoungGroup(seed, arbiters).run())).isEmpty();
     }
 
     @Test
     void noDamageToSeveralDisksLosesAWrite() {
-        assertThat(failures(seed -> new RandomFaults(seed).runAndDamageAllDisks()))
+        assertThat(failures(seed -> new RandomFaults(seed, seed % 2 == 1).runAndDamageAllDisks()))
                 .isEmpty();
     }
 
     @Test
     void aSeedReplaysExactly() {
-        RandomFaults first = new RandomFaults(7);
-        RandomFaults second = new RandomFaults(7);
+        RandomFaults first = new RandomFaults(7, true);
+        RandomFaults second = new RandomFaults(7, true);
         first.runAndLoseTwoDisks();
         second.runAndLoseTwoDisks();
         assertThat(second.groups.world.eventsScheduled()).isEqualTo(first.groups.world.eventsScheduled());

@@ -22,8 +22,8 @@ final class YoungGroup {
     private final TestNode forgetful;
     private final Map<TestNode, List<TestNode.Backup>> backups = new LinkedHashMap<>();
 
-    YoungGroup(long seed) {
-        groups = seed % 2 == 0 ? new TestGroups(seed, 5) : new TestGroups(seed, 5).withArbiters();
+    YoungGroup(long seed, boolean arbiters) {
+        groups = arbiters ? new TestGroups(seed, 5).withArbiters() : new TestGroups(seed, 5);
         world = groups.world;
         random = world.random();
         forgetful = groups.nodes.get(random.nextInt(3));

@@ -27,6 +27,7 @@ class BookmarkFileTest {
     void aStartRemovesOnlyBookmarksThatAreOldAndWhoseFolderIsGone() throws IOException {
         start("killed");
         Path killedFile = files().getFirst();
+        byte[] killedBookmark = Files.readAllBytes(killedFile);
         BookmarkFile orphan = start("orphan");
         Path stranger = Files.writeString(memory.resolve("minitable-stranger"), "\0".repeat(40));
         for (Path file : files()) {
@@ -41,7 +42,7 @@ class BookmarkFileTest {
         Files.createDirectory(data.resolve("orphan"));
         Files.createDirectory(data.resolve("unseen"));
         assertThat(orphan.read()).isEmpty();
-        assertThat(files()).contains(killedFile);
+        assertThat(killedFile).hasBinaryContent(killedBookmark);
         for (BookmarkFile kept : List.of(inAnotherContainer, later)) {
             assertThat(kept.read()).contains(BOOKMARK);
         }
