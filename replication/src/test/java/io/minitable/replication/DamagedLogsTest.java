@@ -128,6 +128,25 @@ class DamagedLogsTest {
     }
 
     @Test
+    void aHoleBeforeTheEntriesThatAddedTheOtherMembersIsFilledFromThem() {
+        writeAndSettle(1);
+        groups.move(GROUP, groups.nodes);
+        long index = groups.write(GROUP, 1);
+        groups.awaitSettled(GROUP);
+        groups.nodes.forEach(TestNode::crash);
+        damage(first, 100);
+
+        first.start();
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(groups.leader(GROUP)).isEmpty();
+        assertThat(first.group(GROUP).status().damaged()).isTrue();
+        List.of(second, third).forEach(TestNode::start);
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+        groups.awaitSettled(GROUP);
+    }
+
+    @Test
     void aCorruptLogWithNoOtherCopyStopsTheNode() {
         writeAndSettle(1);
         first.crash();

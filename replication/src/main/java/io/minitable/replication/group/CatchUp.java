@@ -106,7 +106,7 @@ final class CatchUp<R> {
                 .setSnapshotIndex(replica.snapshotIndex())
                 .addIncarnations(replica.incarnation().asKnown());
         report(surroundings, log, asker, inquiry, standing);
-        if (log.isBlank() && contact == null) {
+        if ((log.isBlank() || replica.isAlone()) && contact == null) {
             contact = asker;
         }
     }
@@ -279,6 +279,7 @@ final class CatchUp<R> {
     private boolean mayJoin() {
         return !log.isBlank()
                 && waitingFor().isEmpty()
+                && !(log.damage().exists() && replica.isAlone())
                 && log.effectiveMembers().getIndex() >= newestMembers.getIndex();
     }
 
