@@ -174,7 +174,7 @@ public final class ControlClient {
         CompletableFuture<String> result = new CompletableFuture<>();
         environment.loop().execute(() -> {
             request.setRequestId(environment.random().nextLong())
-                    .setCatalogVersion(cluster.catalog().version());
+                    .setCatalogVersion(cluster.catalog().version()).setReachedMicros(cluster.clock().lowerBoundMicros());
             repeat(request.build(), result);
         });
         return result;

@@ -1,5 +1,8 @@
 package io.minitable.control;
 
+import io.minitable.replication.disk.MemoryDisk;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.VirtualCluster.Node;
@@ -156,7 +159,7 @@ class ClusterClockTest {
         long ahead = clock.lowerBoundMicros() + 60_000_000;
         clock.observe(
                 ClockReading.newBuilder()
-                        .setEpoch(clock.epoch() + 1)
+                        .setEpoch(clock.latest().getEpoch() + 1)
                         .setNowMicros(ahead)
                         .setCeilingMicros(ahead)
                         .build(),
@@ -167,6 +170,32 @@ class ClusterClockTest {
         cluster.world.runFor(Duration.ofSeconds(15));
 
         assertThat(clock.lowerBoundMicros()).isGreaterThan(ahead + 5_000_000);
+    }
+
+    /** A quick restart leaves the clock ahead of the date, in the very epoch that the copies will start again. */
+    @Test
+    void copiesThatRepeatAnEpochLeapPastTheNodesThatFollowedIt() {
+        cluster = new VirtualCluster(1, 0);
+        watch(3);
+        Map<Node, MemoryDisk> copies = new LinkedHashMap<>();
+        cluster.controllers().forEach(node -> copies.put(node, node.disk.copy()));
+        cluster.controllers().forEach(Node::crash);
+        cluster.controllers().forEach(Node::restart);
+        watch(10);
+        NodeClock clock = cluster.gateway.agent.clock();
+        long ceiling = clock.latest().getCeilingMicros();
+        cluster.gateway.process.pause();
+        cluster.controllers().forEach(Node::crash);
+        copies.forEach((node, disk) -> node.disk = disk);
+        cluster.controllers().forEach(Node::restart);
+        assertThat(cluster.world.runUntil(() -> cluster.node("c1").agent.clock().latest().getEpoch() > 0, HOUR)).isTrue();
+        assertThat(cluster.node("c1").agent.clock().latest().getEpoch()).isEqualTo(clock.latest().getEpoch());
+
+        cluster.gateway.process.resume();
+        cluster.runSeconds(5);
+
+        assertThat(clock.lowerBoundMicros()).isGreaterThan(ceiling);
+        assertThat(clock.maxAgeMicros(ceiling)).isEmpty();
     }
 
     private void injectFault(int kind) {

@@ -1,5 +1,9 @@
 package io.minitable.control;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.control.clock.NodeClock;
 import static io.minitable.control.VirtualCluster.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -228,6 +232,67 @@ class OneHistoryTest {
         server.replicas.add(id);
 
         cluster.runUntil(() -> replicasHeld() == 0);
+    }
+
+    @Test
+    void aLateCopyOfAForceThatWasRefusedForcesNothing() {
+        cluster.createTable("docs", 1);
+        TabletListing tablet = cluster.tablets().getFirst();
+        List<Node> lost = replicas(tablet).stream().map(cluster::node).toList();
+        lost.forEach(Node::crash);
+        cluster.runSeconds(5);
+        cluster.world.network().rememberRequests(24);
+        cluster.assertRefused(client.forceTablet(tablet.getRoute().getTabletId(), false), SqlState.NOT_IN_PREREQUISITE_STATE);
+        lost.getFirst().restart();
+
+        for (int copy = 0; copy < 20; copy++) {
+            cluster.runSeconds(1);
+            cluster.world.network().repeatOldRequests();
+        }
+
+        assertThat(tabletIds()).containsExactly(tablet.getRoute().getTabletId());
+    }
+
+    @Test
+    void aTabletThatOnlyAnOldCopyShowsAsUnstartedIsNotMadeAgain() {
+        cluster.settings.put("controller.repair_after", "5s");
+        cluster.createTable("first", 1);
+        cluster.world.network().hold(packet -> packet.method().equals(TabletAdminMethods.CREATE));
+        CompletableFuture<String> created = client.createTable("docs", VirtualCluster.SCHEMA, List.of(), List.of());
+        Runnable goBack = copyControllers();
+        cluster.world.network().release();
+        cluster.await(created);
+        TabletListing tablet = cluster.tablets().getLast();
+        long id = tablet.getRoute().getTabletId();
+        replicas(tablet).forEach(name -> cluster.node(name).crash());
+
+        goBack.run();
+        cluster.runSeconds(30);
+
+        assertThat(cluster.tablets().getLast().getDetail())
+                .endsWith("force_tablet(" + id + ", accept_data_loss => true, accept_empty => true)");
+        assertThat(cluster.await(client.forceTablet(id, true))).contains("all its rows are lost");
+    }
+
+    /** To controllers that are restored with their memory, a node that lived on has a later time in the same epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void controllersThatAreBehindANodeSkipTheIdsAndVersionsThatTheyMayHaveForgotten(boolean heardByHeartbeat) {
+        cluster.createTable("docs", 1);
+        Catalog before = catalog();
+        NodeClock clock = cluster.gateway.agent.clock();
+        long ahead = clock.lowerBoundMicros() + 60_000_000;
+        cluster.world.network().hold(packet -> !heardByHeartbeat && packet.from().equals("gateway") && packet.method().equals(ControlMethods.HEARTBEAT));
+        cluster.runSeconds(1);
+        clock.observe(clock.latest().toBuilder().setNowMicros(ahead).setCeilingMicros(ahead).build(), cluster.gateway.process.nanoTime());
+        if (heardByHeartbeat) {
+            cluster.runSeconds(2);
+        }
+
+        cluster.createTable("later", 1);
+
+        assertThat(cluster.table("later").getId()).isGreaterThan(ahead);
+        assertThat(catalog().accountsFor(before.version() + 1)).isFalse();
     }
 
     /** Returns what stops all the controllers, and starts them from their disks as they are now. */

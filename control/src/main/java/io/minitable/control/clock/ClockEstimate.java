@@ -32,6 +32,10 @@ record ClockEstimate(ClockReading latest, long atNanos, long lowerMicros, long u
         if (next.latest.getEpoch() != latest.getEpoch()) {
             return next.latest.getEpoch() > latest.getEpoch() ? next : this;
         }
+        if (next.latest.getRun() != latest.getRun()) {
+            // The controllers have gone back, and will move to a later epoch once this node has told them.
+            return this;
+        }
         long lower = Math.max(lowerAt(next.atNanos), next.lowerMicros);
         long upper = Math.min(upperAt(next.atNanos), next.upperMicros);
         if (lower > upper) {

@@ -77,16 +77,10 @@ public final class NodeClock implements ClusterClock {
                         .build());
     }
 
-    /** The highest time that this node may propose until it hears more; 0 without a clock. */
-    public long ceilingMicros() {
+    /** The reading with the highest ceiling, or one of epoch 0. It takes none of an earlier epoch. */
+    public ClockReading latest() {
         ClockEstimate known = estimate;
-        return known == null ? 0 : known.latest().getCeilingMicros();
-    }
-
-    /** 0 without a clock. It takes no reading of an earlier one. */
-    public long epoch() {
-        ClockEstimate known = estimate;
-        return known == null ? 0 : known.latest().getEpoch();
+        return known == null ? ClockReading.getDefaultInstance() : known.latest();
     }
 
     /** The distance between the bounds; NaN without a clock. */

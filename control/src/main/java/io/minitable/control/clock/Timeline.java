@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  *
  * @param unbrokenSinceMicros the ages of earlier timestamps are unknown
  */
-public record Timeline(long epoch, long startNanos, long startMicros, long unbrokenSinceMicros) {
+public record Timeline(Run run, long epoch, long startNanos, long startMicros, long unbrokenSinceMicros) {
     /**
      * How far ahead the ceiling is set. Timestamps follow real time for about this long without controllers, and a
      * restart that takes less leaves the clock ahead of the date by the difference.
@@ -22,11 +22,11 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
 
     private static final long AGREEMENT_MICROS = 1_000_000;
 
-    /** What a force adds to the epoch: far more than the forced controller can have missed. */
-    public static final long FORCED_EPOCH_STEP = 1_000_000;
-
     /** Room for the writes that a tablet takes until it hears of a leap. */
     private static final long LEAP_MARGIN_MICROS = 100_000;
+
+    /** The epochs since the clock last started again. Their id is random, as old copies of the controllers repeat epochs. */
+    public record Run(long id, long sinceMicros) {}
 
     /**
      * What one controller said about the time, in answer to a question that was asked at {@code askedNanos}.
@@ -42,24 +42,24 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
     public static Optional<Timeline> continued(ClockState last, List<Witness> witnesses, long nowNanos) {
         return witnesses.stream()
                 .flatMap(witness -> witness.upperBound().stream()
-                        .filter(bound -> bound.getEpoch() == last.getEpoch())
+                        .filter(bound -> bound.getRun() == last.getRun() && bound.getEpoch() == last.getEpoch())
                         .map(bound -> bound.getNowMicros() + ClockEstimate.atMost(nowNanos - witness.askedNanos())))
                 .filter(start -> start >= last.getCeilingMicros() - HEADROOM_MICROS)
                 .min(Long::compare)
-                .map(start -> new Timeline(last.getEpoch() + 1, nowNanos, start, last.getUnbrokenSinceMicros()));
+                .map(start -> new Timeline(new Run(last.getRun(), last.getRunSinceMicros()), last.getEpoch() + 1, nowNanos, start, last.getUnbrokenSinceMicros()));
     }
 
     /**
      * Starts again when nobody knows how much time has passed: above all that was given out, and at the witnesses'
      * median date if that is later. Of two dates it takes the earlier, as a step forward can never be taken back.
      */
-    public static Timeline afterBreak(ClockState last, List<Witness> witnesses, long nowNanos) {
+    public static Timeline afterBreak(ClockState last, List<Witness> witnesses, long nowNanos, long runId) {
         List<Long> dates = witnesses.stream()
                 .map(witness -> witness.wallClockMicros() + (nowNanos - witness.askedNanos()) / 1_000)
                 .sorted()
                 .toList();
         long start = Math.max(last.getCeilingMicros() + ClusterClock.OVERRUN_MICROS, dates.get((dates.size() - 1) / 2));
-        return new Timeline(last.getEpoch() + 1, nowNanos, start, start);
+        return new Timeline(new Run(runId, start), last.getEpoch() + 1, nowNanos, start, start);
     }
 
     /** The earliest date of a majority of the controllers whose dates are close together. */
@@ -75,17 +75,24 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
 
     /** The same time, with the ages of timestamps below this one unknown. */
     public Timeline brokenAt(long timestamp) {
-        return new Timeline(epoch, startNanos, startMicros, Math.max(unbrokenSinceMicros, timestamp));
+        return new Timeline(run, epoch, startNanos, startMicros, Math.max(unbrokenSinceMicros, timestamp));
     }
 
     public Timeline inEpochAfter(long earlier) {
-        return new Timeline(earlier + 1, startNanos, startMicros, unbrokenSinceMicros);
+        return new Timeline(run, earlier + 1, startNanos, startMicros, unbrokenSinceMicros);
     }
 
     /** The next epoch, with its break moved above a timestamp that was given out before this one's. */
     public Timeline leapOver(long timestamp, long nowNanos) {
         long since = timestamp + LEAP_MARGIN_MICROS;
-        return new Timeline(epoch + 1, nowNanos, Math.max(since, nowMicros(nowNanos) + 1), since);
+        return new Timeline(run, epoch + 1, nowNanos, Math.max(since, nowMicros(nowNanos) + 1), since);
+    }
+
+    /** Whether a node's reading is of a clock that this one does not follow from, and could be mistaken for. */
+    public boolean hasForgotten(ClockReading followed, long ceilingMicros) {
+        return followed.getRun() == run.id()
+                ? followed.getEpoch() > epoch || followed.getCeilingMicros() > ceilingMicros
+                : followed.getEpoch() >= epoch || followed.getCeilingMicros() >= unbrokenSinceMicros;
     }
 
     public long nowMicros(long nowNanos) {
@@ -94,7 +101,7 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
 
     /** What has to be committed before this timeline's time is given out. */
     public ClockState state(long nowNanos) {
-        return ClockState.newBuilder()
+        return ClockState.newBuilder().setRun(run.id()).setRunSinceMicros(run.sinceMicros())
                 .setEpoch(epoch)
                 .setCeilingMicros(nowMicros(nowNanos) + HEADROOM_MICROS)
                 .setUnbrokenSinceMicros(unbrokenSinceMicros)
@@ -103,7 +110,7 @@ public record Timeline(long epoch, long startNanos, long startMicros, long unbro
 
     /** The time may be past the ceiling, for a leader that was paused or is cut off. Nodes then stop at the ceiling. */
     public ClockReading read(long nowNanos, long ceilingMicros) {
-        return ClockReading.newBuilder()
+        return ClockReading.newBuilder().setRun(run.id())
                 .setEpoch(epoch)
                 .setNowMicros(nowMicros(nowNanos))
                 .setCeilingMicros(ceilingMicros)

@@ -3,7 +3,6 @@ package io.minitable.control.group;
 import io.minitable.control.clock.Timeline;
 import io.minitable.control.leader.ControlLog;
 import io.minitable.control.state.ControlState;
-import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ProbeControllerResponse;
@@ -56,7 +55,7 @@ final class ClockTakeover {
             }
             LOG.info("No controller knows the cluster's time, so it starts again from its ceiling or the date");
             return Timeline.afterBreak(
-                    state.clock(), witnesses, environment.loop().nanoTime());
+                    state.clock(), witnesses, environment.loop().nanoTime(), environment.random().nextLong());
         });
     }
 
@@ -67,10 +66,7 @@ final class ClockTakeover {
         if (state.clusterId() != 0
                 && timeline.unbrokenSinceMicros() != state.clock().getUnbrokenSinceMicros()) {
             // No controller has run on from the last epoch, so all their disks may be old copies.
-            long passed = Math.max(
-                    timeline.startMicros(),
-                    Math.max(state.nextId(), state.catalog().version()));
-            command.setSkipTo(passed + environment.random().nextLong(1, Micros.PER_SECOND));
+            command.setSkipTo(state.skipTarget(timeline.startMicros(), environment.random()));
         }
         return log.propose(ControlCommand.newBuilder().setTakeOver(command)).thenApply(_ -> timeline);
     }

@@ -172,6 +172,11 @@ public final class Leadership implements ControlContext {
     }
 
     @Override
+    public boolean isClockInDoubt() {
+        return requireLeader().isClockInDoubt();
+    }
+
+    @Override
     public List<Member> nodes(NodeRole role) {
         return requireLeader().members(role);
     }

@@ -165,10 +165,11 @@ public final class WatermarkKeeper implements ControlPlugin {
     /**
      * A tablet that has not started may be made again, and its successor would not know which timestamps it had closed.
      * A frontier that is ahead of the clock is from before the controllers went back in time, and would pass for new.
+     * One that is a little behind it may be too, so none counts while the clock is in doubt.
      */
     private Optional<WatermarkRecord> next(Catalog.Table table) {
         return WatermarkRule.next(table.descriptor(), reports, ledger.watermark(table.id()))
-                .filter(record -> record.getWatermark() <= context.clock().getNowMicros())
+                .filter(record -> record.getWatermark() <= context.clock().getNowMicros() && !context.isClockInDoubt())
                 .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()));
     }
 

@@ -1,5 +1,8 @@
 package io.minitable.control.leader;
 
+import io.minitable.rpc.Futures;
+import org.jspecify.annotations.Nullable;
+import io.minitable.core.MinitableException;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
@@ -61,6 +64,9 @@ final class ForcedRecovery {
         /** A version of the catalog that tells of the force, or 0. */
         long catalogVersion;
 
+        /** The operator has been told that nothing was changed, so a late copy of the request must change nothing. */
+        @Nullable MinitableException refusal;
+
         Attempt(long requestId) {
             this.requestId = requestId;
         }
@@ -90,9 +96,24 @@ final class ForcedRecovery {
         }
         TabletEntry entry = term.directory().requireTablet(tabletId);
         Attempt attempt = attempt(requestId, tabletId);
+        if (attempt.refusal != null) {
+            throw attempt.refusal;
+        }
         if (!attempt.notBefore.tryRenew(term.nowNanos(), PATIENCE)) {
             return Operation.of(progress(attempt));
         }
+        return Futures.done()
+                .thenCompose(_ -> force(requestId, entry, request.getAcceptEmpty()))
+                .whenComplete((_, failure) -> {
+                    if (failure != null && MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
+                        attempt.refusal = MinitableException.from(failure);
+                    }
+                })
+                .thenApply(_ -> progress(attempt));
+    }
+
+    private CompletableFuture<ControlResult> force(long requestId, TabletEntry entry, boolean acceptEmpty) {
+        long tabletId = entry.getTablet().getTabletId();
         if (tablets.leader(entry.getTablet()).isPresent()) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "tablet " + tabletId + " has a leader, so there is nothing to force",
@@ -107,7 +128,7 @@ final class ForcedRecovery {
                 .thenCompose(found -> found.stream()
                         .max(Comparator.comparing(TabletCommands.Found::replica, LEAST_COMPLETE_FIRST))
                         .map(survivor -> CompletableFuture.completedFuture(fromSurvivor(entry.getTablet(), survivor)))
-                        .orElseGet(() -> fromNothing(entry.getTablet(), request.getAcceptEmpty())))
+                        .orElseGet(() -> fromNothing(entry.getTablet(), acceptEmpty)))
                 .thenCompose(command -> {
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
@@ -115,7 +136,8 @@ final class ForcedRecovery {
                                     .setForceTablet(
                                             command.setRequestId(requestId).setTabletId(tabletId)));
                 })
-                .thenApply(_ -> progress(attempt));
+                // The survivor may know of a child, whose reports were passed over while its parent had the keys.
+                .whenComplete((_, _) -> tablets.askForFullReports());
     }
 
     private Attempt attempt(long requestId, long tabletId) {

@@ -133,6 +133,10 @@ public final class Leader {
         return time.read();
     }
 
+    public boolean isClockInDoubt() {
+        return time.isInDoubt(nodes::hasHeardEveryone);
+    }
+
     /** A leader that cannot raise the ceiling has probably been deposed, so it sends nodes elsewhere. */
     private ClockReading clockUnderCeiling() {
         ClockReading reading = clock();
@@ -159,7 +163,7 @@ public final class Leader {
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {
             return CompletableFuture.completedFuture(response.build());
         }
-        time.outrank(request.getClockEpoch(), request.getClockCeilingMicros());
+        time.requireRemembered(request.getClock());
         if (!term.state().catalog().accountsFor(request.getRememberedVersion())) {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setWantsReminder(true).build());
@@ -238,6 +242,7 @@ public final class Leader {
     }
 
     private CompletableFuture<Operation> begin(OperationRequest request) {
+        time.requireRemembered(request.getReachedMicros());
         if (!term.state().catalog().accountsFor(request.getCatalogVersion())) {
             throw term.tryAgain();
         }

@@ -125,11 +125,11 @@ final class Listings {
         return troubles;
     }
 
-    /** What ends the block of a tablet that has had a leader and has none. */
+    /** What ends the block of a tablet that may have had a leader and has none. */
     private Optional<String> remedy(TabletEntry entry) {
         TabletDescriptor tablet = entry.getTablet();
-        if ((!entry.getStarted() && entry.getPredecessorId() == 0)
-                || tablets.leader(tablet).isPresent()) {
+        boolean isNew = !entry.getStarted() && entry.getPredecessorId() == 0 && !term.state().catalog().mayHaveGoneBackSince(tablet.getTabletId());
+        if (isNew || tablets.leader(tablet).isPresent()) {
             return Optional.empty();
         }
         List<NodeRef> down = tablet.getVotersList().stream()

@@ -205,6 +205,15 @@ final class NodeTracker {
                 room(id));
     }
 
+    /** The lowest id of a group that all these servers would know to be younger than their processes. */
+    long firstNewId(List<NodeRef> servers) {
+        return servers.stream()
+                .map(server -> vitals.getOrDefault(server.getId(), TabletServerReport.getDefaultInstance()))
+                .mapToLong(TabletServerReport::getFirstNewId)
+                .max()
+                .orElse(0);
+    }
+
     Room room(long nodeId) {
         TabletServerReport report = vitals.get(nodeId);
         if (report == null) {

@@ -89,7 +89,8 @@ final class TableLifecycle {
                 || !tablets.status(tabletId).nextCommand.tryRenew(term.nowNanos(), CREATE_INTERVAL)) {
             return;
         }
-        if (waitsForALostFounder(tablet)) {
+        // Otherwise it may have started, and taken writes, in a history that is forgotten.
+        if (waitsForALostFounder(tablet) && !term.state().catalog().mayHaveGoneBackSince(tabletId)) {
             remake(tabletId);
             return;
         }

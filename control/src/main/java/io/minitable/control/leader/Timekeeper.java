@@ -1,5 +1,7 @@
 package io.minitable.control.leader;
 
+import io.minitable.rpc.NotLeaderException;
+import java.util.function.BooleanSupplier;
 import io.minitable.control.clock.Suspensions;
 import io.minitable.control.clock.Timeline;
 import io.minitable.protocol.ClockReading;
@@ -16,6 +18,9 @@ final class Timekeeper {
     private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
     private static final long MAX_MICROS_BEHIND_DATE = 1_000_000;
     private static final Duration BETWEEN_ASKING_DATES = Duration.ofSeconds(1);
+
+    /** By then every node in reach has sent several heartbeats. */
+    private static final long YOUNG_RUN_MICROS = 5_000_000;
 
     private final Term term;
     private final Supplier<CompletableFuture<OptionalLong>> agreedDate;
@@ -66,7 +71,7 @@ final class Timekeeper {
             agreedDate.get().thenAccept(date -> {
                 if (date.isPresent() && isFarBehind(date.getAsLong()) && !leaping) {
                     LOG.warn("The clock is behind the controllers' date, and leaps to it");
-                    commit(timeline().leapOver(date.getAsLong(), term.nowNanos()));
+                    commitPastLostHistory(timeline().leapOver(date.getAsLong(), term.nowNanos()));
                 }
             });
         }
@@ -85,25 +90,51 @@ final class Timekeeper {
     }
 
     /**
-     * Moves past a node's clock that the controllers have forgotten: one of a later epoch, or one from before a force that
-     * had come further than the forced controller knew. A deposed leader fails to.
+     * Turns a node away if it has followed a clock that the controllers have forgotten, and moves past that clock. A deposed
+     * leader fails to.
      */
-    void outrank(long epoch, long ceilingMicros) {
-        boolean forcedSince = timeline.epoch() - epoch > Timeline.FORCED_EPOCH_STEP / 2;
-        if ((epoch > timeline.epoch() || (forcedSince && ceilingMicros >= timeline.unbrokenSinceMicros()))
-                && !leaping) {
-            LOG.warn("A node has followed a clock that the controllers have forgotten, so the clock leaps past it");
-            commit(timeline()
-                    .leapOver(Math.max(ceilingMicros, nowMicros()), term.nowNanos())
-                    .inEpochAfter(Math.max(epoch, timeline.epoch())));
+    void requireRemembered(ClockReading followed) {
+        if (timeline().hasForgotten(followed, term.state().clock().getCeilingMicros())) {
+            throw outrank(followed.getEpoch(), followed.getCeilingMicros());
         }
     }
 
+    /** The same for a time that a caller's clock had reached. */
+    void requireRemembered(long reachedMicros) {
+        if (reachedMicros > term.state().clock().getCeilingMicros()) {
+            throw outrank(timeline.epoch(), reachedMicros);
+        }
+    }
+
+    private NotLeaderException outrank(long epoch, long ceilingMicros) {
+        if (!leaping) {
+            LOG.warn("A node has followed a clock that the controllers have forgotten, so the clock leaps past it");
+            commitPastLostHistory(timeline()
+                    .leapOver(Math.max(ceilingMicros, nowMicros()), term.nowNanos())
+                    .inEpochAfter(Math.max(epoch, timeline.epoch())));
+        }
+        return term.tryAgain();
+    }
+
+    /** Whether the clock may be about to leap. One that has just started again may be behind a node that has not been heard. */
+    boolean isInDoubt(BooleanSupplier hasHeardEveryone) {
+        return leaping || (nowMicros() - timeline.run().sinceMicros() < YOUNG_RUN_MICROS && !hasHeardEveryone.getAsBoolean());
+    }
+
+    /** Controllers that are restored with their memory never start again, so only their clock shows that they went back. */
+    private void commitPastLostHistory(Timeline next) {
+        commit(next, term.state().skipTarget(next.startMicros(), term.environment().random()));
+    }
+
     private void commit(Timeline next) {
+        commit(next, 0);
+    }
+
+    private void commit(Timeline next, long skipTo) {
         leaping = true;
         term.log()
                 .propose(ControlCommand.newBuilder()
-                        .setTakeOver(ControlCommand.TakeOver.newBuilder().setClock(next.state(term.nowNanos()))))
+                        .setTakeOver(ControlCommand.TakeOver.newBuilder().setClock(next.state(term.nowNanos())).setSkipTo(skipTo)))
                 .whenComplete((_, failure) -> {
                     leaping = false;
                     timeline = failure == null ? next.brokenAt(timeline.unbrokenSinceMicros()) : timeline;

@@ -1,7 +1,8 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Micros;
+import java.util.random.RandomGenerator;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.minitable.control.clock.Timeline;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -28,6 +29,9 @@ public final class ControlState {
 
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */
     private static final int REMEMBERED_REQUESTS = 4_096;
+
+    /** More clock epochs than a forced controller can have missed. */
+    private static final long LOST_HISTORY_MARGIN = 1_000_000;
 
     private final CatalogStore catalog = new CatalogStore();
     private final TabletDirectory directory = new TabletDirectory();
@@ -72,6 +76,12 @@ public final class ControlState {
     /** Every id below this has been given out, and none from it on. */
     public long nextId() {
         return catalog.peekNextId();
+    }
+
+    /** Where ids and catalog versions go on, if a history that is forgotten may have lasted until this time. */
+    public long skipTarget(long passedMicros, RandomGenerator random) {
+        long passed = Math.max(passedMicros, Math.max(nextId(), catalog().version()));
+        return passed + random.nextLong(1, Micros.PER_SECOND);
     }
 
     public Optional<ControlResult> resultOf(long requestId) {
@@ -119,10 +129,7 @@ public final class ControlState {
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
             case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList());
             case PLAN_SPLIT ->
-                result.setId(directory.planSplit(
-                        command.getPlanSplit().getTabletId(),
-                        command.getPlanSplit().getKey(),
-                        catalog::nextId));
+                result.setId(directory.planSplit(command.getPlanSplit(), catalog::nextId));
             case FORCE_TABLET ->
                 result.setId(forces.apply(command.getForceTablet()))
                         .setNotice(command.getForceTablet().getNotice());
@@ -158,7 +165,7 @@ public final class ControlState {
     }
 
     private void skipLostHistory() {
-        catalog.skip(Timeline.FORCED_EPOCH_STEP);
+        catalog.skip(LOST_HISTORY_MARGIN);
         skipEpochs();
     }
 
@@ -172,7 +179,7 @@ public final class ControlState {
 
     private void skipEpochs() {
         clock = clock.toBuilder()
-                .setEpoch(clock.getEpoch() + Timeline.FORCED_EPOCH_STEP)
+                .setEpoch(clock.getEpoch() + LOST_HISTORY_MARGIN)
                 .build();
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import java.util.function.LongPredicate;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -121,7 +122,7 @@ public final class TabletDirectory {
     private void recordChild(TabletEntry before, TabletDescriptor parent) {
         ByteString end = parent.getKeys().getEnd();
         TabletDescriptor whole = before.getTablet();
-        plannedChildId(before, end)
+        plannedChildId(before, end, id -> parent.getLastChildId() == 0 || id == parent.getLastChildId())
                 .filter(childId -> !whole.getKeys().getEnd().equals(end) && !byId.containsKey(childId))
                 .ifPresent(childId ->
                         // The parent's index means nothing in the child's log, and its members are only a guess: 0
@@ -131,13 +132,15 @@ public final class TabletDirectory {
                                 .setTablet(whole.toBuilder()
                                         .setTabletId(childId)
                                         .clearMembersIndex()
+                                        .clearLastChildId()
                                         .setKeys(whole.getKeys().toBuilder().setStart(end)))));
     }
 
-    /** Returns the child's id. It is always the same for one key, because a command that was given up may yet arrive. */
-    long planSplit(long tabletId, ByteString key, LongSupplier ids) {
-        TabletEntry entry = requireTablet(tabletId);
-        return plannedChildId(entry, key).orElseGet(() -> {
+    /** Returns the child's id. Earlier plans for the key are kept, because a command that was given up may yet arrive. */
+    long planSplit(ControlCommand.PlanSplit plan, LongSupplier ids) {
+        TabletEntry entry = requireTablet(plan.getTabletId());
+        ByteString key = plan.getKey();
+        return plannedChildId(entry, key, id -> id >= plan.getFirstNewId()).orElseGet(() -> {
             long childId = ids.getAsLong();
             KeyRange range = Messages.range(entry.getTablet().getKeys());
             List<TabletEntry.PlannedSplit> open = entry.getPlannedSplitsList().stream()
@@ -152,9 +155,9 @@ public final class TabletDirectory {
         });
     }
 
-    private static Optional<Long> plannedChildId(TabletEntry entry, ByteString key) {
+    private static Optional<Long> plannedChildId(TabletEntry entry, ByteString key, LongPredicate fits) {
         return entry.getPlannedSplitsList().stream()
-                .filter(split -> split.getKey().equals(key))
+                .filter(split -> split.getKey().equals(key) && fits.test(split.getChildId()))
                 .map(TabletEntry.PlannedSplit::getChildId)
                 .findAny();
     }

@@ -94,6 +94,11 @@ public final class Catalog {
         return isAmong(id, state.getSkippedIdsList());
     }
 
+    /** Whether the controllers may have gone back in time since they gave out the id. */
+    public boolean mayHaveGoneBackSince(long id) {
+        return state.getSkippedIdsList().stream().anyMatch(span -> span.getFrom() > id);
+    }
+
     public Optional<KeptTable> keptTable(long id) {
         return state.getKeptTablesList().stream()
                 .filter(kept -> kept.getTable().getId() == id)

@@ -163,6 +163,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 .setMembersIndex(members.getIndex())
                 .setVersion(tablet.epoch(members.getIndex()))
                 .setSealed(isSealed())
+                .setLastChildId(tablet.record().getLastChildId())
                 .build();
     }
 

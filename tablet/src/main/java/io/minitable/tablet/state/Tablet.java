@@ -195,11 +195,13 @@ public final class Tablet {
                 .setKeys(Messages.of(halves.getLast()))
                 .setEpochBase(record.getEpochBase() + index)
                 .setShapeIndex(0)
+                .clearLastChildId()
                 .setFounders(members.toBuilder().clearIndex())
                 .build();
         range = halves.getFirst();
         record = record.toBuilder()
                 .setKeys(Messages.of(range))
+                .setLastChildId(split.getChildId())
                 .setShapeIndex(index)
                 .build();
         return new Tablet(
