@@ -25,6 +25,7 @@ final class WriteDelivery {
     private final Environment environment;
     private final Routes routes;
     private final Writer writer;
+    private final long lane;
     private final RequestWindow.Request request;
     private final Runnable onFinished;
     private int unfinished;
@@ -45,11 +46,18 @@ final class WriteDelivery {
         }
     }
 
+    /** {@code lane} tells the request's window from the writer's others, and is mixed into the client id. */
     WriteDelivery(
-            Environment environment, Routes routes, Writer writer, RequestWindow.Request request, Runnable onFinished) {
+            Environment environment,
+            Routes routes,
+            Writer writer,
+            long lane,
+            RequestWindow.Request request,
+            Runnable onFinished) {
         this.environment = environment;
         this.routes = routes;
         this.writer = writer;
+        this.lane = lane;
         this.request = request;
         this.unfinished = request.writes.size();
         this.onFinished = onFinished;
@@ -106,7 +114,7 @@ final class WriteDelivery {
         WriteRequest.Builder attempt = WriteRequest.newBuilder()
                 .setTableId(routes.tableId())
                 .setTabletId(route.tablet().getTabletId())
-                .setClientId(part.clientId)
+                .setClientId(part.clientId ^ lane)
                 .setFingerprint(request.fingerprint)
                 .setSequence(request.sequence)
                 .setFinishedBelow(request.finishedBelow())

@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -43,10 +44,15 @@ final class WriteQueues {
         private final KeyRange keys;
         private final Deque<PendingWrite> waiting = new ArrayDeque<>();
         private final RequestWindow window = new RequestWindow();
+
+        /** A force can give two queues one tablet, which must not take what one has finished for finished in the other. */
+        private final long lane;
+
         private boolean hasTurn;
 
         RangeQueue(KeyRange keys) {
             this.keys = keys;
+            this.lane = Hashing.xxh3_64().hashBytesToLong(keys.start().bytes());
         }
 
         void add(PendingWrite write) {
@@ -99,7 +105,7 @@ final class WriteQueues {
             }
             RequestWindow.Request request = window.open(writer.nextSequence(), batch, order, writer.fingerprint(batch));
             Runnable stopTimer = turns.timeRequest();
-            new WriteDelivery(environment, routes, writer, request, () -> {
+            new WriteDelivery(environment, routes, writer, lane, request, () -> {
                         stopTimer.run();
                         window.finish(request);
                         sendSoon();

@@ -174,7 +174,8 @@ public final class ControlClient {
         CompletableFuture<String> result = new CompletableFuture<>();
         environment.loop().execute(() -> {
             request.setRequestId(environment.random().nextLong())
-                    .setCatalogVersion(cluster.catalog().version()).setReachedMicros(cluster.clock().lowerBoundMicros());
+                    .setCatalogVersion(cluster.catalog().version())
+                    .setReachedMicros(cluster.clock().lowerBoundMicros());
             repeat(request.build(), result);
         });
         return result;

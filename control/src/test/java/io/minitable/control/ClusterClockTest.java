@@ -1,16 +1,16 @@
 package io.minitable.control;
 
-import io.minitable.replication.disk.MemoryDisk;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.protocol.ClockReading;
+import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.rpc.cluster.ClusterClock;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -188,8 +188,11 @@ class ClusterClockTest {
         cluster.controllers().forEach(Node::crash);
         copies.forEach((node, disk) -> node.disk = disk);
         cluster.controllers().forEach(Node::restart);
-        assertThat(cluster.world.runUntil(() -> cluster.node("c1").agent.clock().latest().getEpoch() > 0, HOUR)).isTrue();
-        assertThat(cluster.node("c1").agent.clock().latest().getEpoch()).isEqualTo(clock.latest().getEpoch());
+        assertThat(cluster.world.runUntil(
+                        () -> cluster.node("c1").agent.clock().latest().getEpoch() > 0, HOUR))
+                .isTrue();
+        assertThat(cluster.node("c1").agent.clock().latest().getEpoch())
+                .isEqualTo(clock.latest().getEpoch());
 
         cluster.gateway.process.resume();
         cluster.runSeconds(5);

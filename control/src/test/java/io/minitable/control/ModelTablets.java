@@ -172,7 +172,10 @@ final class ModelTablets {
             Group parent = led(request.getTabletId());
             KeySpan whole = parent.tablet.getKeys();
             if (Messages.range(whole).contains(Key.from(request.getKey()))) {
-                change(parent, tablet -> tablet.setKeys(whole.toBuilder().setEnd(request.getKey())).setLastChildId(request.getChildId()));
+                change(
+                        parent,
+                        tablet -> tablet.setKeys(whole.toBuilder().setEnd(request.getKey()))
+                                .setLastChildId(request.getChildId()));
                 parent.bytes /= 2;
                 parent.writesPerSecond /= 2;
                 Group child = new Group(parent.tablet.toBuilder()

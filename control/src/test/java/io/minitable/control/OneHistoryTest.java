@@ -1,14 +1,11 @@
 package io.minitable.control;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.minitable.rpc.methods.TabletAdminMethods;
-import io.minitable.control.clock.NodeClock;
 import static io.minitable.control.VirtualCluster.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.control.agent.NodeMemory;
+import io.minitable.control.clock.NodeClock;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -22,6 +19,7 @@ import io.minitable.protocol.TabletListing;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
+import io.minitable.rpc.methods.TabletAdminMethods;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Controllers that go back in time, and forces. */
 class OneHistoryTest {
@@ -242,7 +242,8 @@ class OneHistoryTest {
         lost.forEach(Node::crash);
         cluster.runSeconds(5);
         cluster.world.network().rememberRequests(24);
-        cluster.assertRefused(client.forceTablet(tablet.getRoute().getTabletId(), false), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.assertRefused(
+                client.forceTablet(tablet.getRoute().getTabletId(), false), SqlState.NOT_IN_PREREQUISITE_STATE);
         lost.getFirst().restart();
 
         for (int copy = 0; copy < 20; copy++) {
@@ -282,9 +283,18 @@ class OneHistoryTest {
         Catalog before = catalog();
         NodeClock clock = cluster.gateway.agent.clock();
         long ahead = clock.lowerBoundMicros() + 60_000_000;
-        cluster.world.network().hold(packet -> !heardByHeartbeat && packet.from().equals("gateway") && packet.method().equals(ControlMethods.HEARTBEAT));
+        cluster.world
+                .network()
+                .hold(packet -> !heardByHeartbeat
+                        && packet.from().equals("gateway")
+                        && packet.method().equals(ControlMethods.HEARTBEAT));
         cluster.runSeconds(1);
-        clock.observe(clock.latest().toBuilder().setNowMicros(ahead).setCeilingMicros(ahead).build(), cluster.gateway.process.nanoTime());
+        clock.observe(
+                clock.latest().toBuilder()
+                        .setNowMicros(ahead)
+                        .setCeilingMicros(ahead)
+                        .build(),
+                cluster.gateway.process.nanoTime());
         if (heardByHeartbeat) {
             cluster.runSeconds(2);
         }

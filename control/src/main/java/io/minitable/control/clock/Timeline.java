@@ -46,7 +46,12 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
                         .map(bound -> bound.getNowMicros() + ClockEstimate.atMost(nowNanos - witness.askedNanos())))
                 .filter(start -> start >= last.getCeilingMicros() - HEADROOM_MICROS)
                 .min(Long::compare)
-                .map(start -> new Timeline(new Run(last.getRun(), last.getRunSinceMicros()), last.getEpoch() + 1, nowNanos, start, last.getUnbrokenSinceMicros()));
+                .map(start -> new Timeline(
+                        new Run(last.getRun(), last.getRunSinceMicros()),
+                        last.getEpoch() + 1,
+                        nowNanos,
+                        start,
+                        last.getUnbrokenSinceMicros()));
     }
 
     /**
@@ -101,7 +106,9 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
 
     /** What has to be committed before this timeline's time is given out. */
     public ClockState state(long nowNanos) {
-        return ClockState.newBuilder().setRun(run.id()).setRunSinceMicros(run.sinceMicros())
+        return ClockState.newBuilder()
+                .setRun(run.id())
+                .setRunSinceMicros(run.sinceMicros())
                 .setEpoch(epoch)
                 .setCeilingMicros(nowMicros(nowNanos) + HEADROOM_MICROS)
                 .setUnbrokenSinceMicros(unbrokenSinceMicros)
@@ -110,7 +117,8 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
 
     /** The time may be past the ceiling, for a leader that was paused or is cut off. Nodes then stop at the ceiling. */
     public ClockReading read(long nowNanos, long ceilingMicros) {
-        return ClockReading.newBuilder().setRun(run.id())
+        return ClockReading.newBuilder()
+                .setRun(run.id())
                 .setEpoch(epoch)
                 .setNowMicros(nowMicros(nowNanos))
                 .setCeilingMicros(ceilingMicros)

@@ -55,7 +55,10 @@ final class ClockTakeover {
             }
             LOG.info("No controller knows the cluster's time, so it starts again from its ceiling or the date");
             return Timeline.afterBreak(
-                    state.clock(), witnesses, environment.loop().nanoTime(), environment.random().nextLong());
+                    state.clock(),
+                    witnesses,
+                    environment.loop().nanoTime(),
+                    environment.random().nextLong());
         });
     }
 

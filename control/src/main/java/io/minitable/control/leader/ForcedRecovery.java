@@ -1,10 +1,8 @@
 package io.minitable.control.leader;
 
-import io.minitable.rpc.Futures;
-import org.jspecify.annotations.Nullable;
-import io.minitable.core.MinitableException;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
@@ -16,6 +14,7 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +65,8 @@ final class ForcedRecovery {
         long catalogVersion;
 
         /** The operator has been told that nothing was changed, so a late copy of the request must change nothing. */
-        @Nullable MinitableException refusal;
+        @Nullable
+        MinitableException refusal;
 
         Attempt(long requestId) {
             this.requestId = requestId;

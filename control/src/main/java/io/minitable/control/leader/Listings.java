@@ -128,7 +128,9 @@ final class Listings {
     /** What ends the block of a tablet that may have had a leader and has none. */
     private Optional<String> remedy(TabletEntry entry) {
         TabletDescriptor tablet = entry.getTablet();
-        boolean isNew = !entry.getStarted() && entry.getPredecessorId() == 0 && !term.state().catalog().mayHaveGoneBackSince(tablet.getTabletId());
+        boolean isNew = !entry.getStarted()
+                && entry.getPredecessorId() == 0
+                && !term.state().catalog().mayHaveGoneBackSince(tablet.getTabletId());
         if (isNew || tablets.leader(tablet).isPresent()) {
             return Optional.empty();
         }

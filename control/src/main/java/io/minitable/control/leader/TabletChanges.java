@@ -147,7 +147,8 @@ final class TabletChanges {
                 .propose(ControlCommand.newBuilder()
                         .setPlanSplit(ControlCommand.PlanSplit.newBuilder()
                                 .setTabletId(tabletId)
-                                .setKey(key).setFirstNewId(nodes.firstNewId(tablet.getVotersList()))))
+                                .setKey(key)
+                                .setFirstNewId(nodes.firstNewId(tablet.getVotersList()))))
                 .thenCompose(planned -> commands.send(
                         leader,
                         TabletAdminMethods.SPLIT,

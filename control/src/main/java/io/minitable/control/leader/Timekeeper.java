@@ -1,14 +1,14 @@
 package io.minitable.control.leader;
 
-import io.minitable.rpc.NotLeaderException;
-import java.util.function.BooleanSupplier;
 import io.minitable.control.clock.Suspensions;
 import io.minitable.control.clock.Timeline;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.rpc.NotLeaderException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,12 +118,15 @@ final class Timekeeper {
 
     /** Whether the clock may be about to leap. One that has just started again may be behind a node that has not been heard. */
     boolean isInDoubt(BooleanSupplier hasHeardEveryone) {
-        return leaping || (nowMicros() - timeline.run().sinceMicros() < YOUNG_RUN_MICROS && !hasHeardEveryone.getAsBoolean());
+        return leaping
+                || (nowMicros() - timeline.run().sinceMicros() < YOUNG_RUN_MICROS && !hasHeardEveryone.getAsBoolean());
     }
 
     /** Controllers that are restored with their memory never start again, so only their clock shows that they went back. */
     private void commitPastLostHistory(Timeline next) {
-        commit(next, term.state().skipTarget(next.startMicros(), term.environment().random()));
+        commit(
+                next,
+                term.state().skipTarget(next.startMicros(), term.environment().random()));
     }
 
     private void commit(Timeline next) {
@@ -134,7 +137,9 @@ final class Timekeeper {
         leaping = true;
         term.log()
                 .propose(ControlCommand.newBuilder()
-                        .setTakeOver(ControlCommand.TakeOver.newBuilder().setClock(next.state(term.nowNanos())).setSkipTo(skipTo)))
+                        .setTakeOver(ControlCommand.TakeOver.newBuilder()
+                                .setClock(next.state(term.nowNanos()))
+                                .setSkipTo(skipTo)))
                 .whenComplete((_, failure) -> {
                     leaping = false;
                     timeline = failure == null ? next.brokenAt(timeline.unbrokenSinceMicros()) : timeline;

@@ -1,9 +1,8 @@
 package io.minitable.control.state;
 
-import io.minitable.core.Micros;
-import java.util.random.RandomGenerator;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockState;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.random.RandomGenerator;
 
 /** All that the controllers replicate. Others may read it, on the loop; only {@link #apply} changes it. */
 public final class ControlState {
@@ -128,8 +128,7 @@ public final class ControlState {
             case FORGET_NODE_ID -> nodes.forget(command.getForgetNodeId());
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
             case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList());
-            case PLAN_SPLIT ->
-                result.setId(directory.planSplit(command.getPlanSplit(), catalog::nextId));
+            case PLAN_SPLIT -> result.setId(directory.planSplit(command.getPlanSplit(), catalog::nextId));
             case FORCE_TABLET ->
                 result.setId(forces.apply(command.getForceTablet()))
                         .setNotice(command.getForceTablet().getNotice());

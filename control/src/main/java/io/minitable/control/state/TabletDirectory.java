@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import java.util.function.LongPredicate;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The operator during one disaster, who uses only the documented remedies and notes all that the cluster reports. */
 final class Rescuer {
@@ -76,7 +77,7 @@ final class Rescuer {
     boolean rescue() {
         for (int round = 0; round < ROUNDS; round++) {
             cluster.heal();
-            boolean whole = cluster.holdsWithin(PATIENCE, () -> Simulation.staysWhole(cluster));
+            boolean whole = cluster.holdsWithin(PATIENCE, this::staysWholeUntilNoticed);
             noteLosses();
             if (whole && !recoverForgottenTables()) {
                 cluster.nodes().forEach(node -> node.allowHalts(false));
@@ -88,6 +89,11 @@ final class Rescuer {
             }
         }
         return false;
+    }
+
+    /** The controllers take 3 s to call a tablet gone back. */
+    private boolean staysWholeUntilNoticed() {
+        return IntStream.range(0, 3).allMatch(_ -> Simulation.staysWhole(cluster));
     }
 
     private void remedy() {

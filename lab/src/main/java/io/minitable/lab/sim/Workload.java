@@ -89,8 +89,7 @@ public final class Workload {
         awaitIdle();
         for (Catalog.Table table : cluster.catalog().tables()) {
             Writers writers = clients.getFirst().writers();
-            keys().forEach(key -> writers.get(table, key));
-            awaitIdle();
+            readAll(table);
             long acknowledged = history.acknowledgedWrites();
             keys().forEach(key -> writers.put(table, key));
             awaitIdle();
@@ -115,8 +114,19 @@ public final class Workload {
         stop();
         awaitIdle();
         for (Catalog.Table table : cluster.catalog().tables()) {
-            keys().forEach(key -> clients.getFirst().writers().get(table, key));
-            awaitIdle();
+            readAll(table);
+        }
+    }
+
+    private void readAll(Catalog.Table table) {
+        List<CompletableFuture<?>> reads = keys().<CompletableFuture<?>>map(
+                        key -> clients.getFirst().writers().get(table, key))
+                .toList();
+        awaitIdle();
+        for (CompletableFuture<?> read : reads) {
+            if (read.isCompletedExceptionally()) {
+                throw new AssertionError("the healed cluster refused a read of " + table.name(), read.exceptionNow());
+            }
         }
     }
 

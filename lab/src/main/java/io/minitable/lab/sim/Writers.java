@@ -18,6 +18,7 @@ import io.minitable.simulation.VirtualProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -65,15 +66,18 @@ final class Writers {
             return;
         }
         switch (random.nextInt(12)) {
-            case 0, 1, 2 -> get(table, anyKey());
+            case 0, 1, 2 -> {
+                var _ = get(table, anyKey());
+            }
             case 3 -> scan(table);
             default -> IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> write(table, anyKey()));
         }
     }
 
-    void get(Catalog.Table table, Key key) {
+    CompletableFuture<?> get(Catalog.Table table, Key key) {
         long invokedNanos = history.nowNanos();
-        track(connection().client.table(table).get(key), (row, _) -> {
+        CompletableFuture<Optional<Row>> read = connection().client.table(table).get(key);
+        track(read, (row, _) -> {
             if (row != null) {
                 history.key(table.id(), key)
                         .read(
@@ -81,6 +85,7 @@ final class Writers {
                                 row.map(Writers::version).orElse(Version.ABSENT));
             }
         });
+        return read;
     }
 
     /** Writes a row whatever it holds now. */

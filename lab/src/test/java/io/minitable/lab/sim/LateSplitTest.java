@@ -16,7 +16,15 @@ class LateSplitTest {
     private static final long KEY = 40;
 
     private final SampleScene scene = new SampleScene(
-            1, Map.of("replication.segment_bytes", "2kb", "controller.repair_after", "5min", "replication.retained_log_bytes", "8kb"), "100%");
+            1,
+            Map.of(
+                    "replication.segment_bytes",
+                    "2kb",
+                    "controller.repair_after",
+                    "5min",
+                    "replication.retained_log_bytes",
+                    "8kb"),
+            "100%");
 
     private void giveUpASplitAndRestart() {
         scene.network.hold(packet -> packet.method().equals(TabletAdminMethods.SPLIT));
@@ -32,7 +40,8 @@ class LateSplitTest {
     @Test
     void theChildGoesOnWhenOneFounderIsLostBeforeAnotherHasHeardOfIt() {
         giveUpASplitAndRestart();
-        List<String> founders = SampleScene.names(scene.cluster.tablets().getFirst().getRoute().getReplicasList());
+        List<String> founders =
+                SampleScene.names(scene.cluster.tablets().getFirst().getRoute().getReplicasList());
         scene.network.isolate(founders.getFirst());
         scene.churn();
         scene.runSeconds(10);

@@ -4,16 +4,22 @@ import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TabletListing;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.sample.memory.MemoryShardStorage.Aside;
@@ -21,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,13 +103,16 @@ class LostHistoryTest {
         scene.stopHolding();
         restore();
         assertReportedAndRebuilt("s1", "s2");
+        long lostHistories = scene.count("sample.lost.histories");
+        List<Aside> setAside = allAside();
 
         scene.network.release();
         scene.runSeconds(2);
 
-        assertThat(samples)
-                .allSatisfy(
-                        sample -> assertThat(sample.disks().samples().aside()).hasSize(1));
+        assertThat(allAside()).isEqualTo(setAside);
+        assertThat(scene.count("sample.lost.histories"))
+                .isEqualTo(lostHistories)
+                .isEqualTo(4);
     }
 
     @Test
@@ -132,6 +142,68 @@ class LostHistoryTest {
         assertThatThrownBy(() -> force(KEY, true)).hasMessageContaining("before their split");
         force(KEY - 1, false);
         assertEveryKeyHasARow();
+    }
+
+    @Test
+    void aClientKeepsApartItsRequestsToTwoTabletsThatAForceHasJoined() {
+        backUp();
+        scene.split(KEY);
+        writeWhatWillBeLost();
+        restore();
+        scene.cluster.await(
+                "the parent's state", () -> tablet(KEY - 1).getDetail().contains("gone back in time"));
+        force(KEY - 1, false);
+        scene.put(KEY);
+        scene.put(KEY - 1);
+
+        scene.network.hold(packet -> packet.message() instanceof WriteRequest write
+                && Key.from(write.getMutations(0).getKey()).equals(Key.of(KEY)));
+        CompletableFuture<Long> slow = scene.write(Mutation.Kind.PUT, KEY);
+        scene.runSeconds(2);
+        long other = scene.put(KEY - 1);
+        scene.network.release();
+
+        assertThat(scene.world.await(slow)).isGreaterThan(other);
+    }
+
+    @Test
+    void theChildOfATabletThatSplitAfterItWentBackIsNamedAsSoonAsItsParentIsForced() {
+        backUp();
+        scene.runSeconds(20);
+        scene.split(KEY + 10);
+        scene.moveOffLeader(KEY);
+        restore();
+        var _ = scene.cluster.control().splitTablet(TABLE, Key.of(KEY));
+        scene.runSeconds(30);
+
+        force(KEY - 1, false);
+        scene.runSeconds(1);
+
+        assertThat(tablet(KEY).getRoute().getKeys().getStart())
+                .isEqualTo(Key.of(KEY).toByteString());
+        scene.runSeconds(4);
+        assertThat(tablet(KEY).getDetail()).contains("gone back in time");
+    }
+
+    @Test
+    void aClientThatHeardOfATableAsForgottenFollowsItOnceItIsRecovered() {
+        backUp(NodeRole.CONTROLLER);
+        scene.workload.createTable("later", 1, 1);
+        Catalog.Table later = scene.cluster.catalog().requireTable("later");
+        scene.runSeconds(2);
+        restore();
+        scene.runSeconds(10);
+        Table table = MinitableClient.on(
+                        scene.cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .table(later);
+        assertThatThrownBy(() -> scene.world.await(table.get(Key.of(KEY)))).hasMessageContaining("dropped");
+
+        scene.world.await(scene.cluster.control().recoverTable(later.id(), "later"));
+        scene.runSeconds(2);
+        assertThat(scene.world.await(table.get(Key.of(KEY)))).isEmpty();
+        scene.world.await(scene.cluster.control().splitTablet("later", Key.of(KEY)));
+
+        assertThat(scene.world.await(table.get(Key.of(KEY)))).isEmpty();
     }
 
     @Test
@@ -218,6 +290,12 @@ class LostHistoryTest {
         assertThat(samples)
                 .allSatisfy(
                         sample -> assertThat(sample.disks().samples().aside()).isEmpty());
+    }
+
+    private List<Aside> allAside() {
+        return samples.stream()
+                .flatMap(sample -> sample.disks().samples().aside().stream())
+                .toList();
     }
 
     private void backUp() {

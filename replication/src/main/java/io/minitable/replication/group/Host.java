@@ -137,7 +137,9 @@ public final class Host<R> implements ReplicationHost<R> {
         });
         for (Replica<R> replica : replicas.values()) {
             // If it has ever known another member, the entries that added that one may be among the damaged.
-            if (replica.log().damage().exists() && replica.isAlone() && replica.log().incarnations().getOthersCount() == 0) {
+            if (replica.log().damage().exists()
+                    && replica.isAlone()
+                    && replica.log().incarnations().getOthersCount() == 0) {
                 throw SqlState.DATA_CORRUPTED.error(
                         "the " + name + " log fails its checksum, and group " + replica.id() + " has no other replica",
                         "Restore the data folder from a backup.");
