@@ -105,6 +105,7 @@ cold, and the figures include their compilers. The first row and the row count o
 | top 10 above `unnest` | 2,867 | 75 | 2,175 | 366 |
 
 At 3ed3deb shards still fed all their rows to DuckDB, which is why three latencies rose. The table shows the plans' gain alone.
+With the scan executor, at 56117bc, the same latencies were 185, 310, 83, 100, 68, 33, 107, 87 and 113 ms.
 
 ### Distinct counts
 
@@ -128,6 +129,9 @@ slices run in parallel. Best of seven, in process, at a load average of about 10
 | 20 | 20M | 1,909 | 780 | 267 |
 
 So tens of milliseconds hold until most values are on most of 20 shards, where the 180 MB on the wire cost more than the merge.
+
+The first memory bound was one pool for all queries. That made a cliff: three large counts at once would send the third down
+the slow path, just when the gateway was busiest. Large reads now take turns instead.
 
 A probed query needs the count in each of six halves of the sample. Counts of parts do not add up, so the gateway merges
 seven times and the final query picks one by a marker.

@@ -2,6 +2,7 @@ package io.minitable.sql.gather;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fragment.Columns;
@@ -15,6 +16,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +30,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +38,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches the states of counted values, merges them for each group, and reads the summaries off them.
  *
- * <p>All the reads of a process share an eighth of its heap for this. One that finds no room fails with 54000, and its
- * query is then planned so that an engine, which can spill, does the merging.
+ * <p>A read may use an eighth of the heap for this, and large ones take turns. One that finds no room fails with 54000,
+ * and its query is then planned so that an engine, which can spill, does the merging.
  */
 final class Summarizer implements AutoCloseable {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
-    private static final AtomicLong USED_BYTES = new AtomicLong();
+    private static final long LARGE_BYTES = MAX_BYTES / 32;
+    private static final Semaphore LARGE_READS = new Semaphore(2, true);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /** What a row and a byte of a state cost on the heap, with their shares of the groups and of the hash table. */
     private static final int ROW_BYTES = 300;
@@ -64,6 +68,7 @@ final class Summarizer implements AutoCloseable {
     private final Queue<Feed.Chunk> result = new ArrayDeque<>();
     private final CodeCounts counts = new CodeCounts();
     private long reservedBytes;
+    private boolean hasTurn;
 
     /** It has a scope for each subset, and knows the hash parts in which it has rows. */
     private record Group(List<@Nullable Object> key, List<Scope> scopes, BitSet parts) {}
@@ -252,13 +257,18 @@ final class Summarizer implements AutoCloseable {
                         ? (long) STATE_GROWTH * batch.getSerializedSize()
                         : 0);
         reservedBytes += bytes;
-        if (USED_BYTES.addAndGet(bytes) > MAX_BYTES) {
+        if (reservedBytes > LARGE_BYTES && !hasTurn) {
+            hasTurn = Uninterruptibles.tryAcquireUninterruptibly(LARGE_READS, PATIENCE);
+        }
+        if (reservedBytes > (hasTurn ? MAX_BYTES : LARGE_BYTES)) {
             throw ValueCounts.tooLarge();
         }
     }
 
     @Override
     public void close() {
-        USED_BYTES.addAndGet(-reservedBytes);
+        if (hasTurn) {
+            LARGE_READS.release();
+        }
     }
 }
