@@ -1,0 +1,34 @@
+package io.minitable.sample.query;
+
+import java.util.function.Consumer;
+import java.util.List;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.KeyRange;
+import org.junit.jupiter.api.io.TempDir;
+
+class FallbackTest {
+    @Test
+    void duckDbAnswersWhatTheExecutorCannotAndOnlyThatIsCounted(@TempDir Path folder) {
+        var source = new SourceModel(new Random(1));
+        source.write(100);
+        try (var replica = new TestReplica(folder, source)) {
+            long now = replica.snapshotAll();
+            MeterRegistry meters = replica.process.meters();
+            Consumer<String> check = sql -> replica.assertAnswers(Panels.of(sql), KeyRange.ALL, TestReplica.LARGE, now);
+
+            check.accept("SELECT upper(language), sum(bytes * 1.5) FROM t WHERE url LIKE '%1%' GROUP BY 1");
+            assertThat(meters.find("minitable.sample.fallbacks").counters()).isEmpty();
+
+            check.accept("SELECT bytes * interval '1 second', count(*) FROM t GROUP BY 1");
+            check.accept("SELECT sum(bytes * 900000000000000000.0) FROM t");
+            for (String reason : List.of("type", "wide numeric")) {
+                assertThat(meters.get("minitable.sample.fallbacks").tag("reason", reason).counter().count()).isOne();
+            }
+        }
+    }
+}
