@@ -36,14 +36,16 @@ final class TimeIndexes {
             min = times.min();
             shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(times.max() - min) - BUCKET_BITS);
             rows = new char[times.rowCount()];
+long[] values = new long[rows.length];
+times.read(0, values.length, values);
             for (int row = 0; row < rows.length; row++) {
-                starts[bucket(times.get(row)) + 2]++;
+                starts[bucket(values[row]) + 2]++;
             }
             for (int bucket = 1; bucket < starts.length; bucket++) {
                 starts[bucket] = (char) (starts[bucket] + starts[bucket - 1]);
             }
             for (int row = 0; row < rows.length; row++) {
-                rows[starts[bucket(times.get(row)) + 1]++] = (char) row;
+                rows[starts[bucket(values[row]) + 1]++] = (char) row;
             }
         }
 
