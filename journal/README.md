@@ -47,6 +47,8 @@ specification that it was built to. None of them is in this repository.
 - [The layout of a shard](sample-store.md)
 - [Column blocks in place of DuckDB](column-store.md)
 - [Refreshing a panel instead of scanning again](refresh.md)
+- [The scan executor](scan-executor.md)
+- [Kept groups as a cache](reuse.md)
 - [DuckDB through its JDBC driver](duckdb-driver.md)
 - [A wrong count when memory ran out](memory-shortage.md)
 
@@ -62,6 +64,8 @@ specification that it was built to. None of them is in this repository.
 - [Outliers that no sample has](source-tails.md)
 - [Bounds of ratios and other expressions](expression-bounds.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
+- [Admitting queries, and sharing the cores](admission.md)
+- [What a panel costs the gateway](gateway-cost.md)
 - [No statement stops a server](no-statement-stops-a-server.md)
 
 **Running it**

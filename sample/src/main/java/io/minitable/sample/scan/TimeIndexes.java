@@ -36,8 +36,8 @@ final class TimeIndexes {
             min = times.min();
             shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(times.max() - min) - BUCKET_BITS);
             rows = new char[times.rowCount()];
-long[] values = new long[rows.length];
-times.read(0, values.length, values);
+            long[] values = new long[rows.length];
+            times.read(0, values.length, values);
             for (int row = 0; row < rows.length; row++) {
                 starts[bucket(values[row]) + 2]++;
             }

@@ -1,14 +1,14 @@
 package io.minitable.sample.query;
 
-import java.util.function.Consumer;
-import java.util.List;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.file.Path;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.KeyRange;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FallbackTest {
@@ -27,7 +27,11 @@ class FallbackTest {
             check.accept("SELECT bytes * interval '1 second', count(*) FROM t GROUP BY 1");
             check.accept("SELECT sum(bytes * 900000000000000000.0) FROM t");
             for (String reason : List.of("type", "wide numeric")) {
-                assertThat(meters.get("minitable.sample.fallbacks").tag("reason", reason).counter().count()).isOne();
+                assertThat(meters.get("minitable.sample.fallbacks")
+                                .tag("reason", reason)
+                                .counter()
+                                .count())
+                        .isOne();
             }
         }
     }
