@@ -48,6 +48,7 @@ specification that it was built to. None of them is in this repository.
 - [Column blocks in place of DuckDB](column-store.md)
 - [Refreshing a panel instead of scanning again](refresh.md)
 - [The scan executor](scan-executor.md)
+- [Functions that the executor does not have](derived-columns.md)
 - [Kept groups as a cache](reuse.md)
 - [DuckDB through its JDBC driver](duckdb-driver.md)
 - [A wrong count when memory ran out](memory-shortage.md)
