@@ -41,6 +41,7 @@ specification that it was built to. None of them is in this repository.
 - [Corrupt files and full disks](storage-faults.md)
 - [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
 - [The tail of a write: hot keys, backfills and restarts](write-tail.md)
+- [Reads off the loop, and compaction debt](reads-off-the-loop.md)
 
 **The sample store**
 
