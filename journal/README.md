@@ -39,6 +39,7 @@ specification that it was built to. None of them is in this repository.
 - [Writes through SQL](sql-writes.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)
+- [A disk that is really full](full-disk.md)
 - [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
 - [The tail of a write: hot keys, backfills and restarts](write-tail.md)
 - [Reads off the loop, and compaction debt](reads-off-the-loop.md)

@@ -37,7 +37,8 @@ each panel and shard, and for each tablet server's message at each tick.
 
 Machines were scarce by number more than by size, so the next runs put 8 servers on each machine of 8 cores, and asked for more
 machines every quarter of an hour. A trial showed that this fits: 0.55 cores a server, and 5.7 a machine with the kernel and the tunnel. The
-commands were rehearsed on 10, 19, 31 and 48 machines before the run on 89. `docs/scale.md` has the figures. What it costs is write
+commands were rehearsed on 10, 19, 31 and 48 machines before the run on 89. `docs/scale.md` has the figures: at 10 and 280 servers of
+1793397, at 24 of 7cc2db5, at 88 of 329c946, at 168 of 320d3a4, at 600 of be06f35, and simulated of 278d0f1. What it costs is write
 latency: 4.5 ms at p50 on those machines when idle, and 20 ms when they are 80% busy, with a round trip of 3 ms and an fsync of 0.5.
 
 **Needless moves.** Losing 192 replicas led to 330 moves at 88 servers and 518 at 168. We took them for a repair gone wrong. The
@@ -72,11 +73,61 @@ clock, and in that run the controllers had all restarted with their dates hours 
 that had not heard yet took an honest client's timestamp for a wild one. The guard now answers `57P03`, which is retried.
 The third, of b045ae6 with 11 tablet servers, 70 faults and 10.8 million writes, refused 128 of 30,000 panels.
 
-The fourth is in `docs/guarantees.md`, and refused thirteen times as many. It had 3 sample servers instead of 5, and added old disks, a slow
+The fourth is below, and refused thirteen times as many. It had 3 sample servers instead of 5, and added old disks, a slow
 disk and a lossy network to the faults. The two runs drew different faults, so they do not say whether the code became less available.
+
+## The fourth fault run
+
+A run of 30 minutes at commit ae2a7b0, with TLS, passed `check` and a final audit. It had 6 tablet servers, 3 sample servers, a million
+rows, 4,000 mutations a second and 100 analysts. Its 61 faults were power loss of one node or of all of a role, emptied and old disks, pauses,
+partitions (one way too), two destroyed machines, a slow disk, a lossy network, and dates moved by hours.
+
+| | |
+| --- | --- |
+| writes; those that failed or had an unknown outcome | 7.2 million; 0 |
+| writes checked; watermarks checked | 1,013,840; 32,101 |
+| of 30,000 panels: refused; lost with their connection; marked as of unknown age | 1,719; 185; 938 |
+| all missed panels, stale ones included | 3,979 |
+| answers under a second old again, after a fault of one node | within about 2 s; 5 s for the slow disk |
+| the same, after all nodes of a role went down and were started again | 11 to 15 s from the fault |
+
+One partition held the samples back for all of its 20 s. It came before a node with an old disk had joined again, and a tablet
+waits for such a node rather than risk a write.
 
 ## A mistake in the measurement
 
 Two runs of one cluster gave median answer ages of 85 and 160 ms. Analysts were spaced exactly 200 ms apart and the tick was
 100 ms, so within a run all of them met the tick at the same phase, and each run drew another phase. They now start at a random
 point of their slot. The runs at 10, 20 and 25 servers are from before that, so their ages may be off by up to a tick.
+
+## Doubling a cluster on one machine
+
+Real processes on one shared 32-core machine with 125 GB, with 3 controllers, 2 sample servers and 2 gateways. Each run
+doubled its tablet servers, with no operator. The machine was overloaded throughout (load average 100 to 280), so there
+are no latencies here.
+
+| tablet servers | 10, then 20 | 50, then 100 |
+| --- | --- | --- |
+| tablets; rows | 40; 200,000 | 400; 400,000 |
+| mutations a second, with 12 analysts | 2,000, during the doubling | 3,000, mostly after it |
+| from the new servers being up to no move under way | 20 s | 20 s; a few more moves followed for 45 s |
+| moves, with the least that give an even spread | 62 (60) | 620 in the whole run (600) |
+| replicas on a server at the end | 6 | 11 to 13 |
+| controllers' leader, before and after: memory; threads | 182, 186 MB; 37, 31 | 206, 235 MB; 31, 31 |
+| the same: share of one core, over 10 s | 20%, 11% | 9%, 7% |
+| one tablet server, before and after: memory; threads | 362, 341 MB; 39, 40 | 216, 258 MB; 38, 39 |
+| the same: sockets | 25, 46 | 21, 29 |
+| answers refused, failed or stale | 0 of 1,330 | 0 of 2,050 |
+| `check` | passed | passed |
+
+The larger run's table was loaded late, so its doubling mostly moved empty tablets.
+
+```sh
+bin/minitable cluster start --dir big --tablet-servers 50
+bin/minitable workload --dir big --history history --rows 400000 --tablets 400 --rate 3000 \
+    --analysts 12 --refresh-seconds 10 --samples 0.1%,1%,10% --seconds 170 &
+sleep 55
+bin/minitable cluster start --dir big --tablet-servers 100
+wait
+bin/minitable check history
+```
