@@ -31,7 +31,7 @@ find the row in memory. A prototype instead read again whenever any run had been
 | | loaded | 274, 270, 265 | 12.5, 15.7, 16.0 | 45, 63, 49 |
 | | paced | 293, 265, 267 | 9.3, 14.5, 19.8 | 24, 46, 71 |
 | slow reads, 2M rows, 30 clients, alternately | loaded | 306, 302, 312 | 14, 39, 23 | 67, 146, 97 |
-| | paced | 288, 333 | 38, 40 | 128, 123 |
+| | paced | 288, 333, 324 | 38, 40, 19 | 128, 123, 80 |
 | the same, 20 minutes earlier, before followers prepared | | 306 | 7.6 | 28 |
 | slow reads, 4M rows, 150 clients, one run each | before | | 93,000 | timed out |
 | | loaded | 298 | 38 | 173 |
@@ -42,7 +42,7 @@ twice the p99. The likely cause of the latter is that a request with a read miss
 up those behind it. That was not isolated. The guess that one hand-over a turn would make the loading free was wrong.
 
 **Pacing** sent the round that confirms a point read's leader with the next turn's entries, to save four messages a read. It saved no CPU that could be
-measured, was better at p99 in three pairs of five, and raised a warm read's median in all three. It was taken out again in fb85d253.
+measured, was better at p99 in four pairs of six, and raised a warm read's median in every pair. It was taken out again in fb85d253.
 
 ## The collapse that is left
 
