@@ -1,5 +1,7 @@
 package io.minitable.tablet.forward;
 
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Lineage;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends snapshots to the feeds that no change log can help, one chunk at a time for the whole node. A chunk is read once
- * and goes to every replica that needs it. Where to go on is whatever the replicas still lack, so it resumes by itself
+ * and goes to every replica that needs it, while the next is read. Where to go on is whatever the replicas still lack, so it resumes by itself
  * after any crash, split or move.
  */
 final class Backfill {
@@ -34,6 +36,8 @@ final class Backfill {
     /** How long the replicas wait for a slow one to keep sharing their scan. It gets what it missed afterwards. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    private static final int CHUNKS_A_TURN = 8;
+
     private final ForwardContext context;
     private final Loop loop;
     private final Supplier<Collection<Peer>> peers;
@@ -42,6 +46,12 @@ final class Backfill {
     private final Counter rowsRead;
     private final Set<Peer> busy = new HashSet<>();
     private boolean running;
+    private @Nullable Reading ahead;
+    private long turnBandId;
+    private int chunksLeftInTurn;
+
+    /** A chunk from the start of these keys, which is being read. */
+    private record Reading(Feed.Id feed, KeyRange keys, CompletableFuture<Encoded> chunk) {}
 
     private record Need(Peer peer, Feed feed, Feed.Source source, KeyRange keys) {}
 
@@ -68,22 +78,25 @@ final class Backfill {
     }
 
     void advance() {
-        List<Need> needs = running ? List.of() : needs();
+        if (running) {
+            return;
+        }
+        List<Need> needs = needs();
+        Reading guessed = ahead;
+        ahead = null;
         if (needs.isEmpty()) {
             return;
         }
         running = true;
-        Need first = needs.getFirst();
-        TabletView view = first.source.tablet().view();
-        Lineage lineage = first.source.tablet().lineage();
-        context.reader()
-                .call(() -> {
-                    try (view) {
-                        return Encoded.of(
-                                RowChunk.read(view, first.keys, first.feed.hashes(), context.messageBytes()), lineage);
-                    }
+        Need first = inTurn(needs);
+        Reading reading = guessed != null && guessed.feed.equals(first.feed.id()) && guessed.keys.equals(first.keys)
+                ? guessed
+                : read(first.feed, first.source, first.keys);
+        reading.chunk
+                .thenCompose(encoded -> {
+                    first.keys.after(encoded.chunk.keys()).ifPresent(rest -> readAhead(first.feed, rest));
+                    return share(encoded, first.feed.id());
                 })
-                .thenCompose(encoded -> share(encoded, first.feed.id()))
                 .whenComplete((_, failure) -> loop.execute(() -> {
                     running = false;
                     if (failure != null) {
@@ -95,6 +108,33 @@ final class Backfill {
                     }
                     advance();
                 }));
+    }
+
+    /** Bands take turns in the order of their ids, so that a small sample does not wait for a large one. */
+    private Need inTurn(List<Need> needs) {
+        long from = chunksLeftInTurn > 0 ? turnBandId : turnBandId + 1;
+        Need next = Collections.min(
+                needs, (a, b) -> Long.compareUnsigned(a.feed.id().bandId() - from, b.feed.id().bandId() - from));
+        boolean sameTurn = chunksLeftInTurn > 0 && next.feed.id().bandId() == turnBandId;
+        chunksLeftInTurn = (sameTurn ? chunksLeftInTurn : CHUNKS_A_TURN) - 1;
+        turnBandId = next.feed.id().bandId();
+        return next;
+    }
+
+    private Reading read(Feed feed, Feed.Source source, KeyRange keys) {
+        TabletView view = source.tablet().view();
+        Lineage lineage = source.tablet().lineage();
+        return new Reading(feed.id(), keys, context.reader().call(() -> {
+            try (view) {
+                return Encoded.of(RowChunk.read(view, keys, feed.hashes(), context.messageBytes()), lineage);
+            }
+        }));
+    }
+
+    private void readAhead(Feed feed, KeyRange keys) {
+        feed.source(context.tablets())
+                .filter(source -> source.keys().encloses(keys))
+                .ifPresent(source -> ahead = read(feed, source, keys));
     }
 
     private List<Need> needs() {
