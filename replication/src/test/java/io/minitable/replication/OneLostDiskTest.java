@@ -107,6 +107,28 @@ class OneLostDiskTest {
     }
 
     @Test
+    void aFounderThatLearnsLateThatItsGroupIsNewIsStillVouchedForAtItsNextStart() {
+        List<TestNode> founders = List.of(first, second, third);
+        third.host.expectNewGroupsFrom(Long.MAX_VALUE);
+        String slow = second.process.self().getAddress();
+        String late = third.process.self().getAddress();
+        world.network().hold(packet -> packet.from().equals(slow) && packet.to().equals(late));
+        founders.forEach(node -> groups.create(node, GROUP, founders));
+        world.runFor(Duration.ofMillis(300));
+        third.host.expectNewGroupsFrom(GROUP);
+        world.runFor(Duration.ofMillis(200));
+        world.network().release();
+        long index = groups.write(GROUP, 3);
+        groups.awaitSettled(GROUP);
+
+        founders.forEach(TestNode::kill);
+        second.wipe();
+        List.of(first, third).forEach(TestNode::start);
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+    }
+
+    @Test
     void aFounderThatMissedTheFoundingNeedsNoWordFromOneThatIsLost() {
         List<TestNode> founders = List.of(first, second, third);
         groups.create(first, GROUP, founders);

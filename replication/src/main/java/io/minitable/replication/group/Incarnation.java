@@ -78,6 +78,11 @@ final class Incarnation {
         rejoin = new Rejoin(nonce(), Rejoin.FIRST, rejoin.past(), Map.of());
     }
 
+    /** Whether it would join as the first now, but under its present number once it has heard every member. */
+    boolean wouldGiveUpItsNumber() {
+        return number() != Rejoin.FIRST && origin() == Rejoin.Origin.NEW_GROUP && rejoin.leavesOut(view());
+    }
+
     /** Adds a way to learn that the node has never had a replica of the group before. */
     void countAsFirstIf(BooleanSupplier evidence) {
         BooleanSupplier earlier = first;
