@@ -1,6 +1,5 @@
 package io.minitable.replication.group;
 
-import java.util.OptionalLong;
 import io.minitable.protocol.FetchEntriesRequest;
 import io.minitable.protocol.FetchEntriesResponse;
 import io.minitable.protocol.GroupEntry;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.minitable.tablet.forward;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Lineage;
@@ -14,12 +12,14 @@ import io.minitable.tablet.api.TabletView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,7 +114,9 @@ final class Backfill {
     private Need inTurn(List<Need> needs) {
         long from = chunksLeftInTurn > 0 ? turnBandId : turnBandId + 1;
         Need next = Collections.min(
-                needs, (a, b) -> Long.compareUnsigned(a.feed.id().bandId() - from, b.feed.id().bandId() - from));
+                needs,
+                (a, b) -> Long.compareUnsigned(
+                        a.feed.id().bandId() - from, b.feed.id().bandId() - from));
         boolean sameTurn = chunksLeftInTurn > 0 && next.feed.id().bandId() == turnBandId;
         chunksLeftInTurn = (sameTurn ? chunksLeftInTurn : CHUNKS_A_TURN) - 1;
         turnBandId = next.feed.id().bandId();

@@ -1,0 +1,45 @@
+# What the first large campaigns with disasters found
+
+A seed replays only on its own commit. Each campaign ran on machines of 8 cores, 2,500 seeds each, in four to seven minutes.
+No run hung or ran out of memory, with 16 GB of heap.
+
+| build | seeds | failed |
+| --- | --- | --- |
+| 8a39710 | 20,000 from 7,000,000 | 11 |
+| e4e41ea | 25,000 between 7,122,500 and 7,152,499 | 6 |
+| The first fixes below, with half of the one for late splits | 22,500 between 7,222,500 and 7,249,999 | 311 |
+| All but the last, just before 5af04de4 | 25,000 between 7,322,500 and 7,352,499 | 1 |
+| 5af04de4, and backfills that read ahead | 22,500 between 7,422,500 and 7,449,999 | 0 |
+
+## The faults
+
+| seeds | what happened | fix |
+| --- | --- | --- |
+| 7010119, 7013027, 7018543, 7124943, 7138755, 7152467; after forces 7000115, 7002083, 7003487, 7011019 | Ages were understated, by 8 ms to 7 s. Old copies of the controllers started an epoch that nodes had already followed, or started below their time. | Each start of the clock has a random id, and heartbeats carry the node's whole reading. No watermark is raised after a break until all nodes have been heard. |
+| 7139323 | A write overtook an earlier one of its client. A force had joined two tablets, so two of the client's queues shared one record of finished requests. | A client id for each queue. |
+| 7007983 | A force was refused. A copy of the request came 8 s later, and was carried out. | The leader remembers the refusal. A new leader makes any request wait 5 s and ask again. |
+| 7150719 | A client went on failing with "dropped" after `recover_table`. The simulator ignored the failed read, and complained 30 s later of a row that was never written. | The client asks again. Every read of a healed cluster must succeed. |
+| 7005783 | A hole in a forced controller's log lay before the entries that added the others, so it took itself for a group of one and refused to start. | It stays damaged, and fetches from whoever calls. |
+| 7018697 | A split was planned before a restart and made after it. Its child's id was too old to count as new, so a founder waited for a lost one. | The split is planned again with a new id, and the parent reports which child it made. |
+| 7005107, 7147563 | A tablet that had gone back was split, then forced. Its child had no leader on record until it next reported, and then passed for ready during the 3 s that it takes to call it gone back. | A force asks for full reports. The simulated operator watches for 4.5 s, not 1.5 s. |
+| 7340913 | A replica announced incarnation 2, learned that its group was new, and joined as 1. After a kill and the loss of a node, the survivor's stored 2 looked like a later life, and the tablet waited for an operator. | It waits up to a second for the last reports, and so joins as 2. If a member is silent for longer, the block is still possible. Joining as 2 without that member would let two lives share a number. |
+
+Two more were found by reading. Old controllers made a tablet again, empty, if their copy showed it unstarted and its servers were
+gone; now only a tablet that is younger than the last skip of ids is made again. And controllers restored with their memory
+skipped no ids; now they do when they leap past a node's clock or to the date.
+
+## Options, compared by argument
+
+| problem | rejected | why |
+| --- | --- | --- |
+| Repeated epochs | A large or random step of the epoch at each break | Controllers that a force had left behind could then outrank the forced ones. |
+| Repeated epochs | Leap whenever a node's ceiling is above the last break | An ordinary leap meets that test too, so each leap would cause the next. |
+| An old child id | Stamp the child's founders with a new number | The stamp has to pass through the command, the members and the snapshots. |
+| Unstarted tablets | Ask the surviving founders whether they took writes | A tick looks like a write. The simple rule costs an operator only if controllers restart and a founder is lost while a table is being made. |
+
+## Wrong guesses
+
+- *The leap past a forced controller's missed time (25d7350) ends the understated ages.* It did so for forces. Three of the next
+  campaign's six failures were restores that repeated an epoch.
+- *The controllers can give a split a new id by themselves.* Without the parent's word on which child it made, they recorded the
+  wrong one. That is the third row of the first table: about 1.4% of seeds.
