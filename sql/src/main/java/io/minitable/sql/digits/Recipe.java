@@ -1,5 +1,11 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.tree.Scalar.Call;
+import java.math.RoundingMode;
+import java.util.Set;
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.PlanFunction;
@@ -13,6 +19,8 @@ import java.util.Optional;
 /** Builds the expressions that make {@linkplain Recipes recipes}, and those that work them out. */
 public final class Recipe {
     static final Scalar NULL = new Constant(null, SqlType.TEXT);
+
+    private static final int LONG_DIGITS = 18;
 
     private Recipe() {}
 
@@ -65,6 +73,39 @@ public final class Recipe {
         return PlanFunction.RECIPE_VALUE.is(value)
                 ? Optional.of(value.children().getFirst())
                 : Optional.empty();
+    }
+
+    /**
+     * Where an exact number is compared with a recipe that has become a constant, compares it with the nearest number of
+     * its own scale instead, which needs no recipe for each row.
+     */
+    public static Scalar simplified(Scalar scalar) {
+        if (!(scalar instanceof Call call)
+                || !Set.of("<", "<=", ">", ">=").contains(call.name())
+                || !call.arguments().stream().allMatch(PlanFunction.RECIPE_KEY::is)) {
+            return scalar;
+        }
+        Scalar left = call.arguments().getFirst().children().getFirst();
+        Scalar right = call.arguments().getLast().children().getFirst();
+        return compared(left, call.name(), right)
+                .or(() -> compared(right, Conditions.mirrored(call.name()).orElseThrow(), left))
+                .orElse(scalar);
+    }
+
+    private static Optional<Scalar> compared(Scalar ofRow, String operator, Scalar bound) {
+        Scalar exact = operandOf(ofRow).orElse(null);
+        if (exact == null || !Numbers.isExact(exact.type()) || !(bound instanceof Scalar.Constant(String recipe, var _))) {
+            return Optional.empty();
+        }
+        RoundingMode direction = operator.equals(">") || operator.equals("<=") ? RoundingMode.FLOOR : RoundingMode.CEILING;
+        BigDecimal nearest = Recipes.evaluate(recipe).setScale(exact.type().isInteger() ? 0 : exact.type().scale(), direction);
+        if (nearest.precision() > LONG_DIGITS) {
+            return Optional.empty();
+        }
+        Scalar constant = exact.type().isInteger()
+                ? new Constant(nearest.longValueExact(), SqlType.BIGINT)
+                : Scalars.constant(nearest, SqlType.numeric(SqlType.MAX_DIGITS, nearest.scale()));
+        return Optional.of(Scalars.call(operator, exact, constant));
     }
 
     /** A text that is equal and sorts as the value does. */

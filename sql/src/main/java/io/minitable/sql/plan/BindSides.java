@@ -1,5 +1,6 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.digits.Recipe;
 import io.minitable.engine.RowBatches;
 import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.fragment.Broadcast;
@@ -54,7 +55,7 @@ public final class BindSides {
     }
 
     private Scalar substitute(Scalar scalar) {
-        return Trees.substitute(scalar, replaced);
+        return Trees.replace(Trees.substitute(scalar, replaced), Recipe::simplified);
     }
 
     private void add(Step step) {

@@ -66,6 +66,8 @@ class BroadcastJoinsTest extends OnCrawlTables {
                 SELECT count(*), count(n) FROM docs d # LEFT JOIN (SELECT lang, count(*) n FROM docs # GROUP BY 1 HAVING count(*) > 800) t ON d.lang = t.lang
                 SELECT count(*) FROM docs # WHERE score > (SELECT avg(score) FROM docs #)
                 SELECT count(*) FROM docs # WHERE bytes > (SELECT avg(bytes) FROM docs #)
+                SELECT count(*) FILTER (WHERE hits >= a), count(*) FILTER (WHERE a > hits), count(*) FILTER (WHERE hits <= a), count(*) FILTER (WHERE -hits > -a) FROM events #, (SELECT avg(hits) a FROM events #) t
+                SELECT count(*) FILTER (WHERE cost > a), count(*) FILTER (WHERE cost < a), count(*) FILTER (WHERE cost >= b) FROM docs #, (SELECT avg(cost) a, avg(length(left(url, 2))) b FROM docs #) t
                 SELECT count(*) FROM docs # WHERE fetched > (SELECT max(fetched) FROM docs #) - interval '1 day'
                 SELECT count(*) FROM docs # WHERE lang IN (SELECT lang FROM docs # JOIN langs ON lang = code GROUP BY 1 ORDER BY count(*) DESC LIMIT 1)
                 SELECT family, count(DISTINCT code), count(DISTINCT ok), stddev(score), percentile_disc(0.5) WITHIN GROUP (ORDER BY length(host)) FROM docs # LEFT JOIN langs ON lang = code GROUP BY 1
