@@ -62,6 +62,7 @@ specification that it was built to. None of them is in this repository.
 - [PostgreSQL's answers from DuckDB](postgres-answers-from-duckdb.md)
 - [Exact SQL and import: right, or refused](right-or-refused.md)
 - [What runs on a shard, and what on the gateway](query-splitting.md)
+- [Joins beside the rows, and keeping dimensions](broadcast-joins.md)
 - [Refusing by the data, not by the shape of a query](refusing-by-the-data.md)
 - [Intervals that hold on skewed data](intervals.md)
 - [Outliers that no sample has](source-tails.md)

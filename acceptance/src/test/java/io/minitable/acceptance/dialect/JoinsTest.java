@@ -26,7 +26,7 @@ class JoinsTest {
     private static final List<String> QUERIES = """
             SELECT tier, count(*) @, sum(bytes) @, min(v.id) FROM visits v JOIN # d ON v.site = d.site GROUP BY 1
             SELECT tier, owner, count(*) @ FROM visits v LEFT JOIN # d ON v.site = d.site AND tier < 3 WHERE owner IS DISTINCT FROM 'o1' GROUP BY 1, 2
-            SELECT tier, count(*) @ FROM # d JOIN visits v ON v.site IS NOT DISTINCT FROM d.site AND bytes > d.id GROUP BY 1
+            SELECT tier, count(*) @ FROM # d JOIN visits v ON v.site IS NOT DISTINCT FROM d.site AND bytes > d.id WHERE v.id % 20 = 9 GROUP BY 1
             SELECT count(*) @ FROM visits WHERE site IN (SELECT site FROM # WHERE tier = 1)
             SELECT count(*) @ FROM visits WHERE site NOT IN (SELECT site FROM # WHERE id > 2400)
             SELECT count(*) @ FROM visits v WHERE NOT EXISTS (SELECT FROM # d WHERE d.site = v.site AND owner <> 'o2')

@@ -1,20 +1,20 @@
 package io.minitable.sql.digits;
 
-import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.Numbers;
-import io.minitable.sql.rewrite.Conditions;
-import io.minitable.sql.tree.Scalar.Call;
-import java.math.RoundingMode;
-import java.util.Set;
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Builds the expressions that make {@linkplain Recipes recipes}, and those that work them out. */
 public final class Recipe {
@@ -94,11 +94,15 @@ public final class Recipe {
 
     private static Optional<Scalar> compared(Scalar ofRow, String operator, Scalar bound) {
         Scalar exact = operandOf(ofRow).orElse(null);
-        if (exact == null || !Numbers.isExact(exact.type()) || !(bound instanceof Scalar.Constant(String recipe, var _))) {
+        if (exact == null
+                || !Numbers.isExact(exact.type())
+                || !(bound instanceof Scalar.Constant(String recipe, var _))) {
             return Optional.empty();
         }
-        RoundingMode direction = operator.equals(">") || operator.equals("<=") ? RoundingMode.FLOOR : RoundingMode.CEILING;
-        BigDecimal nearest = Recipes.evaluate(recipe).setScale(exact.type().isInteger() ? 0 : exact.type().scale(), direction);
+        RoundingMode direction =
+                operator.equals(">") || operator.equals("<=") ? RoundingMode.FLOOR : RoundingMode.CEILING;
+        BigDecimal nearest = Recipes.evaluate(recipe)
+                .setScale(exact.type().isInteger() ? 0 : exact.type().scale(), direction);
         if (nearest.precision() > LONG_DIGITS) {
             return Optional.empty();
         }

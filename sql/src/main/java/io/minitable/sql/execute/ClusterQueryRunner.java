@@ -2,7 +2,6 @@ package io.minitable.sql.execute;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
@@ -11,6 +10,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -33,10 +33,11 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
@@ -124,32 +125,33 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
     private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean expectsInfinities) {
-        Dimensions dimensions = dimensions(bound, context);
-        PreparedQuery query =
-                PreparedQuery.of(bound, context.settings(), cluster.catalog(), dimensions, expectsInfinities);
-        return query.origins().hasSmallTable()
-                ? PreparedQuery.of(
-                        bound,
-                        context.settings(),
-                        context.cancellation().await(cluster.refreshCatalog()),
-                        dimensions,
-                        expectsInfinities)
-                : query;
+        Dimensions dimensions = dimensions(context);
+        Catalog known = cluster.catalog();
+        PreparedQuery query = PreparedQuery.of(bound, context.settings(), known, dimensions, expectsInfinities);
+        Catalog latest =
+                query.origins().hasSmallTable() ? context.cancellation().await(cluster.refreshCatalog()) : known;
+        return latest.version() == known.version()
+                ? query
+                : PreparedQuery.of(bound, context.settings(), latest, dimensions, expectsInfinities);
     }
 
-    private Dimensions dimensions(BoundQuery bound, QueryContext context) {
-        Supplier<WatermarkReading> reading = Suppliers.memoize(() -> new WatermarkChoice(
-                        watermarks,
-                        Origins.choose(bound.relation(), context.settings(), cluster.catalog())
-                                .rates(),
-                        context)
-                .current());
-        return table -> cluster.catalog().table(table.id()).stream()
-                .filter(known -> known.sampleRates().contains(Rate.WHOLE)
-                        && reading.get().isReady(table.id(), Rate.WHOLE))
-                .mapToLong(_ -> reading.get().approximateRows(table.id(), Rate.WHOLE))
-                .filter(rows -> rows <= maxDimensionRows)
-                .findAny();
+    private Dimensions dimensions(QueryContext context) {
+        Map<Table.Stored, OptionalLong> sizes = new HashMap<>();
+        return table -> sizes.computeIfAbsent(table, _ -> {
+            if (cluster.catalog().table(table.id()).stream()
+                    .noneMatch(known -> known.sampleRates().contains(Rate.WHOLE))) {
+                return OptionalLong.empty();
+            }
+            WatermarkReading reading = new WatermarkChoice(
+                            watermarks,
+                            Map.of(table, requireNonNull(context.settings().sample())),
+                            context)
+                    .current();
+            long rows = reading.approximateRows(table.id(), Rate.WHOLE);
+            return reading.isReady(table.id(), Rate.WHOLE) && rows <= maxDimensionRows
+                    ? OptionalLong.of(rows)
+                    : OptionalLong.empty();
+        });
     }
 
     private Answer answer(PreparedQuery query, @Nullable SampleView view, Execution execution, QueryContext context) {
