@@ -79,6 +79,7 @@ specification that it was built to. None of them is in this repository.
 **Testing and measuring**
 
 - [The whole-system simulator](simulator.md)
+- [What the first large campaigns with disasters found](disaster-campaigns.md)
 - [Checking every dashboard answer](checker.md)
 - [A second checker, and what it broke](independent-check.md)
 - [The first version that ran end to end](baseline.md)
