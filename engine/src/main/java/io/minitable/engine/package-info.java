@@ -1,5 +1,5 @@
 /**
- * Embedded DuckDB, as sample servers, tablet servers and gateways all use it.
+ * DuckDB, as sample servers, tablet servers and gateways use it. They run it in a {@code worker} process.
  *
  * <p>An {@link io.minitable.engine.Engine} is one locked-down instance with bounded memory and
  * threads. Work runs in an {@link io.minitable.engine.EngineSession}, which can be cancelled. Results travel between engines as row batches, without loss.

@@ -3,7 +3,7 @@
  *
  * <ul>
  *   <li>The replicas of one table on one node never overlap, counting those whose snapshots are still arriving.
- *   <li>The loop never waits for the store. When that falls behind, writes wait, and are then refused.
+ *   <li>The loop never waits for a flush or a compaction. When those fall behind, writes wait, and are then refused.
  *   <li>Nothing is served from a store in which a checksum has failed. Its replicas are fetched anew.
  *   <li>A replica of a tablet that a force gave up is destroyed only once its rows are durable elsewhere.
  * </ul>

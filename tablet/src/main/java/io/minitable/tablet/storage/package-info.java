@@ -4,7 +4,8 @@
  * <p>The store has no log of its own, as the Raft log is one already. A crash takes it back to some
  * batch at or after the last flush, in all spaces alike, and never to the middle of a batch.
  *
- * <p>The loop reads only rows that a {@link io.minitable.tablet.storage.RowLoader} has brought into memory.
+ * <p>The loop reads only rows that a {@link io.minitable.tablet.storage.RowLoader} has brought into memory, except
+ * for those past its bound and the later batches of a large entry.
  */
 @NullMarked
 package io.minitable.tablet.storage;
