@@ -78,17 +78,21 @@ final class ShardQuery implements PageSource<ShardSession> {
     }
 
     private QueryPage firstPage(ShardSession session, Fragment fragment, ShardView rows) {
-        execution = engines.executor().open(rows, session.deriver(), Requester.of(request), session::throwIfCancelled);
+        ScanExecutor.Query query =
+                engines.executor().open(rows, session.deriver(), Requester.of(request), session::throwIfCancelled);
+        execution = query;
         try {
-            results = engines.reuses() && !request.getNoReuse()
-                    ? execution.runWithReuse(
-                            fragment,
-                            HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize())
-                    : execution.run(fragment);
-            return page(results);
+            return query.despiteShortage(() -> {
+                results = engines.reuses() && !request.getNoReuse()
+                        ? query.runWithReuse(
+                                fragment,
+                                HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize())
+                        : query.run(fragment);
+                return page(results);
+            });
         } catch (Unsupported cause) {
             results = null;
-            execution.close();
+            query.close();
             engines.countFallback(cause);
             return page(FallbackQuery.firstPage(session.worker(), fragment, rows));
         }

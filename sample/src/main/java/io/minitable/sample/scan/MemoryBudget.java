@@ -1,15 +1,25 @@
 package io.minitable.sample.scan;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
-/** The memory that all running queries may hold together in groups, lists and results. Any thread may use it. */
+/**
+ * The memory that all running queries may hold together in groups, lists and results. One query at a time may take as much
+ * again, so that each that fits by itself gets its turn. Any thread may use it.
+ */
 final class MemoryBudget {
     /** A query that holds no more than this goes on whatever the others hold, so a large one fails and not those beside it. */
     private static final long SMALL_BYTES = 4 << 20;
 
+    private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
+
     private final long limitBytes;
+    private final Semaphore reserve = new Semaphore(1, true);
     private final AtomicLong usedBytes = new AtomicLong();
 
     MemoryBudget(long limitBytes) {
@@ -29,12 +39,36 @@ final class MemoryBudget {
     /** What one query holds. */
     final class Account implements AutoCloseable {
         private final AtomicLong heldBytes = new AtomicLong();
+        private volatile boolean hasReserve;
+        private volatile boolean ranShort;
+
+        boolean ranShort() {
+            return ranShort;
+        }
+
+        /** Gives back all that it holds, waits for the reserve, and does the work with that. */
+        <T> T withReserve(Runnable checkpoint, Supplier<T> work) {
+            close();
+            while (!Uninterruptibles.tryAcquireUninterruptibly(reserve, BETWEEN_CHECKS)) {
+                checkpoint.run();
+            }
+            ranShort = false;
+            hasReserve = true;
+            try {
+                return work.get();
+            } finally {
+                reserve.release();
+            }
+        }
 
         /** Notes that the query holds more, or less, and fails with 53200 if there is no room for more. */
         void add(long bytes) {
             if (bytes != 0) {
                 long held = heldBytes.addAndGet(bytes);
-                if (usedBytes.addAndGet(bytes) > limitBytes && bytes > 0 && held > SMALL_BYTES) {
+                long used = usedBytes.addAndGet(bytes);
+                boolean fits = hasReserve ? held <= limitBytes && used <= 2 * limitBytes : used <= limitBytes;
+                if (!fits && bytes > 0 && held > SMALL_BYTES) {
+                    ranShort = true;
                     throw exhausted();
                 }
             }

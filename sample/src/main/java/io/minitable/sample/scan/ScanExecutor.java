@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Runs the fragments of a sample server's queries. Any thread may use it. */
@@ -93,6 +94,25 @@ public final class ScanExecutor {
             } finally {
                 claim.weigh(queryBytes);
                 kept.unlock();
+            }
+        }
+
+        /**
+         * Does work that runs a fragment. If that runs short of memory, it is done again in its turn with the reserve. If the
+         * reserve is too small as well, this throws {@link Unsupported}, since DuckDB can spill to disk.
+         */
+        public <T> T despiteShortage(Supplier<T> work) {
+            try {
+                return work.get();
+            } catch (MinitableException failure) {
+                if (!account.ranShort()) {
+                    throw failure;
+                }
+            }
+            try {
+                return account.withReserve(checkpoint, work);
+            } catch (MinitableException failure) {
+                throw account.ranShort() && failure.is(SqlState.OUT_OF_MEMORY) ? new Unsupported("memory") : failure;
             }
         }
 

@@ -206,6 +206,40 @@ class ScanExecutorTest {
     }
 
     @Test
+    void aQueryThatFitsAloneIsAnsweredBesideAnotherAndOneThatDoesNotFallsBack() {
+        putMany(4, 50_000);
+        var roomy = new ScanExecutor(pool, Long.MAX_VALUE / 2, 0);
+        long neededBytes;
+        try (ScanExecutor.Query alone = open(roomy)) {
+            alone.run(countsBy(N));
+            neededBytes = roomy.workBytes();
+        }
+
+        var tight = new ScanExecutor(pool, neededBytes * 3 / 2, 0);
+        try (ScanExecutor.Query first = open(tight);
+                ScanExecutor.Query second = open(tight)) {
+            first.run(countsBy(N));
+            var attempts = new AtomicInteger();
+            Results results = second.despiteShortage(() -> {
+                attempts.incrementAndGet();
+                return second.run(countsBy(N));
+            });
+            assertThat(results.next(Integer.MAX_VALUE).getRowCount()).isEqualTo(200_000);
+            assertThat(attempts).hasValue(2);
+        }
+        assertThat(tight.workBytes()).isZero();
+
+        try (ScanExecutor.Query query = open(executor)) {
+            assertThatThrownBy(() -> query.despiteShortage(() -> query.run(countsBy(N))))
+                    .isInstanceOf(Unsupported.class);
+        }
+    }
+
+    private ScanExecutor.Query open(ScanExecutor on) {
+        return on.open(shard.view(), Twin.NO_DERIVER, Requester.UNKNOWN, checkpoint);
+    }
+
+    @Test
     void tooManyGroupsFailAloneAndGiveTheirMemoryBack() {
         putMany(4, 50_000);
         assertFails(countsBy(N), "53200");
