@@ -30,40 +30,74 @@ public record Oracle(PostgresServer server) {
     /** Sums of floating-point numbers depend on their order, and PostgreSQL adds those of type real in that type. */
     private static final double TOLERANCE = 1e-6;
 
-    /** Takes the source's present rows and the replaced ones, behind a view of the table's own name. */
-    public void load(String table, TableSchema schema, Connection source, List<Replaced> replaced) throws SQLException {
+    /** Makes room for a table's versions behind a view of its own name, and takes those that were replaced. */
+    public void create(String table, TableSchema schema, List<Replaced> replaced) throws SQLException {
         String names = schema.columns().stream().map(Column::name).collect(Collectors.joining("\", \"", "\"", "\""));
         String definitions = schema.columns().stream()
                 .map(column -> "\"" + column.name() + "\" " + column.type())
                 .collect(Collectors.joining(", "));
-        String versions = table + "_versions";
         try (Connection connection = server.connect()) {
             Sql.execute(
                     connection,
-                    "CREATE UNLOGGED TABLE %s (%s, _from bigint, _until bigint)".formatted(versions, definitions),
+                    "CREATE UNLOGGED TABLE %s_versions (%s, _from bigint, _until bigint)".formatted(table, definitions),
                     """
-                    CREATE VIEW %s AS SELECT %s FROM %s WHERE _from <= (SELECT current_setting('oracle.at')::bigint)
-                    AND (_until IS NULL OR _until > (SELECT current_setting('oracle.at')::bigint))""".formatted(table, names, versions));
-            Sql.execute(source, "SET minitable.allow_large_scans = on");
-            CopyOut present = source.unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyOut("COPY (SELECT *, _commit_ts, NULL::bigint FROM " + table + ") TO STDOUT (FORMAT csv)");
-            CopyIn all = connection
-                    .unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyIn("COPY " + versions + " FROM STDIN (FORMAT csv)");
-            for (byte[] line = present.readFromCopy(); line != null; line = present.readFromCopy()) {
-                all.writeToCopy(line, 0, line.length);
-            }
+                    CREATE VIEW %s AS SELECT %s FROM %s_versions WHERE _from <= (SELECT current_setting('oracle.at')::bigint)
+                    AND (_until IS NULL OR _until > (SELECT current_setting('oracle.at')::bigint))""".formatted(table, names, table));
+            CopyIn versions = copyInto(table, connection);
             for (Replaced version : replaced) {
                 if (version.table().equals(table)) {
                     byte[] line = csv(version).getBytes(StandardCharsets.UTF_8);
-                    all.writeToCopy(line, 0, line.length);
+                    versions.writeToCopy(line, 0, line.length);
                 }
             }
-            all.endCopy();
-            Sql.execute(connection, "ANALYZE " + versions);
+            versions.endCopy();
         }
+    }
+
+    /** Takes the source's present rows that meet the condition. */
+    public void copy(String table, String condition, Connection source) throws SQLException {
+        Sql.execute(source, "SET minitable.allow_large_scans = on; SET statement_timeout = 0");
+        CopyOut present = source.unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyOut("COPY (SELECT *, _commit_ts, NULL::bigint FROM %s WHERE %s) TO STDOUT (FORMAT csv)"
+                        .formatted(table, condition));
+        try (Connection connection = server.connect()) {
+            CopyIn versions = copyInto(table, connection);
+            for (byte[] line = present.readFromCopy(); line != null; line = present.readFromCopy()) {
+                versions.writeToCopy(line, 0, line.length);
+            }
+            versions.endCopy();
+        }
+    }
+
+    private static CopyIn copyInto(String table, Connection connection) throws SQLException {
+        return connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + table + "_versions FROM STDIN (FORMAT csv)");
+    }
+
+    /** Conditions that divide a sampled table into so many ranges of keys, or fewer if it is small. */
+    public static List<String> parts(String table, TableSchema schema, int count, Connection source)
+            throws SQLException {
+        String key = '"' + schema.columns().get(schema.keyColumns().getFirst()).name() + '"';
+        List<String> keys = new ArrayList<>();
+        try (Statement statement = source.createStatement()) {
+            ResultSet rows = statement.executeQuery(
+                    "SELECT %s FROM %s TABLESAMPLE BERNOULLI (0.01) ORDER BY 1".formatted(key, table));
+            while (rows.next()) {
+                keys.add("'" + rows.getString(1).replace("'", "''") + "'");
+            }
+        }
+        List<String> parts = new ArrayList<>();
+        String from = "true";
+        for (int part = 1; part < count && keys.size() >= count; part++) {
+            String split = keys.get(keys.size() * part / count);
+            parts.add(from + " AND " + key + " < " + split);
+            from = key + " >= " + split;
+        }
+        parts.add(from);
+        return parts;
     }
 
     private static String csv(Replaced version) {

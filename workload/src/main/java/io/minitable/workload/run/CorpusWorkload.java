@@ -6,6 +6,7 @@ import io.minitable.client.Row;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.engine.Folders;
 import io.minitable.workload.corpus.Analyst;
 import io.minitable.workload.corpus.Changes;
@@ -47,6 +48,7 @@ final class CorpusWorkload implements Phases {
     private static final Duration SETUP_TIMEOUT = Duration.ofHours(2);
     private static final long ROWS_A_STATEMENT = 100_000;
     private static final int PLACES_FOR_SPLITS = 20;
+    private static final int COPIES_AT_ONCE = 6;
     private static final int CHECKS_AT_ONCE = 4;
 
     private final Target target;
@@ -126,6 +128,7 @@ final class CorpusWorkload implements Phases {
         }
         crew.await();
         try (Connection connection = target.connect(SETUP_TIMEOUT)) {
+            Sql.execute(connection, "SET statement_timeout = 0");
             for (Corpus.Table table : corpus.tables()) {
                 List<Rate> rates = !table.dimension()
                         ? plan.samples.stream().sorted().toList()
@@ -262,15 +265,7 @@ final class CorpusWorkload implements Phases {
                     "max_parallel_workers = 32",
                     "max_parallel_workers_per_gather = 6"));
             Oracle oracle = new Oracle(server);
-            Crew loaders = new Crew();
-            for (Corpus.Table table : corpus.tables()) {
-                loaders.start(Crew.PLATFORM_THREAD, () -> {
-                    try (Connection source = target.connect(SETUP_TIMEOUT)) {
-                        oracle.load(table.name(), client.table(table.name()).schema(), source, evidence.replaced());
-                    }
-                });
-            }
-            loaders.await();
+            load(oracle, client, evidence);
             Queue<Evidence.Answer> unchecked = new ConcurrentLinkedQueue<>(evidence.answers());
             Crew checkers = new Crew();
             for (int i = 0; i < CHECKS_AT_ONCE; i++) {
@@ -284,6 +279,29 @@ final class CorpusWorkload implements Phases {
         System.out.println(evidence.answers().size() + " answers were checked, and " + wrong + " were wrong");
         if (wrong.get() > 0) {
             throw SqlState.DATA_CORRUPTED.error("some answers differ from PostgreSQL's");
+        }
+    }
+
+    private void load(Oracle oracle, MinitableClient client, Evidence evidence) throws SQLException {
+        Crew loaders = new Crew();
+        try (Connection connection = target.connect(SETUP_TIMEOUT)) {
+            for (Corpus.Table table : corpus.tables()) {
+                TableSchema schema = client.table(table.name()).schema();
+                oracle.create(table.name(), schema, evidence.replaced());
+                for (String part : table.dimension()
+                        ? List.of("true")
+                        : Oracle.parts(table.name(), schema, COPIES_AT_ONCE, connection)) {
+                    loaders.start(Crew.PLATFORM_THREAD, () -> {
+                        try (Connection source = target.connect(SETUP_TIMEOUT)) {
+                            oracle.copy(table.name(), part, source);
+                        }
+                    });
+                }
+            }
+        }
+        loaders.await();
+        try (Connection connection = oracle.server().connect()) {
+            Sql.execute(connection, "ANALYZE");
         }
     }
 
