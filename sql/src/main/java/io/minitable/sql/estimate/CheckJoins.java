@@ -83,7 +83,7 @@ record CheckJoins(Estimator estimator) {
             estimator.scaling().noteVarying(right.ownColumns());
         }
         Shape shape = isOnKey ? shapeOnKey(join.kind(), left, right) : shape(join.kind(), left, right);
-        RowKey key = isOnKey ? commonKey(join.kind(), left, right) : key(join.kind(), conditions, left, right);
+        RowKey key = isOnKey ? commonKey(join.kind(), left, right) : key(join, conditions, left, right);
         Lineage joined = new Lineage(
                         new Join(join.kind(), left.relation(), right.relation(), join.condition()),
                         shape,
@@ -198,14 +198,17 @@ record CheckJoins(Estimator estimator) {
         return new RowKey(columns.parts(), merged.isUnique(), true);
     }
 
-    private static RowKey key(JoinKind kind, List<Scalar> conditions, Lineage left, Lineage right) {
+    private static RowKey key(Join join, List<Scalar> conditions, Lineage left, Lineage right) {
+        JoinKind kind = join.kind();
         boolean byLeft = left.shape().isRows() || !right.shape().isRows();
         Lineage other = byLeft ? right : left;
         RowKey key = byLeft ? left.key() : right.key();
         if (!key.isSampled() && (byLeft ? kind.keepsRight() : kind.keepsLeft())) {
             return RowKey.UNKNOWN;
         }
-        return other.key().isFixedBy(conditions, other.relation().columns()) ? key : key.repeated();
+        // What a lateral side is matched by may have come from the left side itself.
+        List<Scalar> binding = !byLeft && isLateral(join) ? List.of() : conditions;
+        return other.key().isFixedBy(binding, other.relation().columns()) ? key : key.repeated();
     }
 
     Lineage setOperation(SetOperation operation) {

@@ -135,10 +135,19 @@ final class RowAggregates {
         var cap = new DistinctCap(RowPath.of(input.relation(), scaling), keys, scaling.variables());
         Scalar counted = count.arguments().getFirst();
         // Distinct keys are sampled like rows, however often a join repeats them.
-        if (input.key().followsFrom(count.arguments())) {
+        boolean neverRepeats = input.shape() == Shape.ROWS && input.key().neverRepeats(counted);
+        if (neverRepeats || input.key().followsFrom(count.arguments())) {
+            var ofKeys = new Aggregate(
+                    count.name(),
+                    count.arguments(),
+                    !neverRepeats,
+                    count.filter(),
+                    count.order(),
+                    count.side(),
+                    count.type());
             return new Read(
                     cap.apply(
-                            isEstimate ? scaling.scale("count", aggregates.add(count)) : bounds().count(count),
+                            isEstimate ? scaling.scale("count", aggregates.add(ofKeys)) : bounds().count(ofKeys),
                             counted),
                     isEstimate ? new Meaning(Kind.TOTAL, scaling.oneRow()) : Meaning.STATISTIC);
         }

@@ -77,6 +77,18 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
         return isUnique && followsFrom(scalars);
     }
 
+    /** Whether no two rows share a value of it, NULL aside: it is the key, or a {@code CASE} of the key and NULL. */
+    boolean neverRepeats(Scalar value) {
+        if (value instanceof Call(String name, List<Scalar> operands, var _) && name.equals("case")) {
+            return IntStream.range(0, operands.size())
+                    .filter(i -> i % 2 == 1 || i == operands.size() - 1)
+                    .mapToObj(operands::get)
+                    .allMatch(result ->
+                            (result instanceof Constant constant && constant.value() == null) || neverRepeats(result));
+        }
+        return isUnique && parts.size() == 1 && parts.getFirst().isHeldBy(value);
+    }
+
     /** Whether the conditions make two sampled keys equal, column for column, so that they hash alike. */
     boolean isEquatedWith(RowKey other, List<Scalar> conditions) {
         return isSampled

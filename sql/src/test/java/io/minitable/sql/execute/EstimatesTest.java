@@ -103,6 +103,15 @@ class EstimatesTest extends OnCrawlTables {
                 SELECT site % 2, at, count(*) FROM events GROUP BY 1, 2
                 SELECT site % 2, at, count(*) * 10 FROM events # GROUP BY 1, 2
 
+                SELECT family, count(DISTINCT url), count(DISTINCT CASE WHEN ok THEN url ELSE NULL END) FROM docs LEFT JOIN langs ON lang = code GROUP BY 1
+                SELECT family, count(*) * 10, count(*) FILTER (WHERE ok) * 10 FROM docs # LEFT JOIN langs ON lang = code GROUP BY 1
+
+                SELECT count(DISTINCT url) FROM docs, langs
+                SELECT count(*) * 10 FROM docs #
+
+                SELECT count(DISTINCT url) FROM langs JOIN LATERAL (SELECT url, code AS own FROM docs) d ON code = own
+                SELECT count(*) * 10 FROM docs #
+
                 SELECT count(DISTINCT (site, at)) FROM events
                 SELECT count(*) * 10 FROM events #
 
@@ -308,6 +317,13 @@ class EstimatesTest extends OnCrawlTables {
     void whatNeedsCareHasANoticeBelowTheWholeTable(String sql, Caveat caveat) {
         assertThat(tables.prepare(sql, "10%").estimates().caveats()).contains(caveat);
         assertThat(tables.prepare(sql, "100%").estimates().caveats()).isEmpty();
+    }
+
+    @Test
+    void aDistinctCountOfSomeKeysIsNotExtrapolated() {
+        String sql = "SELECT count(DISTINCT CASE WHEN ok THEN url ELSE %s END) FROM docs";
+        assertThat(tables.prepare(sql.formatted("NULL"), "10%").estimates().caveats()).doesNotContain(Caveat.DISTINCT);
+        assertThat(tables.prepare(sql.formatted("host"), "10%").estimates().caveats()).contains(Caveat.DISTINCT);
     }
 
     @Test
