@@ -322,8 +322,10 @@ class EstimatesTest extends OnCrawlTables {
     @Test
     void aDistinctCountOfSomeKeysIsNotExtrapolated() {
         String sql = "SELECT count(DISTINCT CASE WHEN ok THEN url ELSE %s END) FROM docs";
-        assertThat(tables.prepare(sql.formatted("NULL"), "10%").estimates().caveats()).doesNotContain(Caveat.DISTINCT);
-        assertThat(tables.prepare(sql.formatted("host"), "10%").estimates().caveats()).contains(Caveat.DISTINCT);
+        assertThat(tables.prepare(sql.formatted("NULL"), "10%").estimates().caveats())
+                .doesNotContain(Caveat.DISTINCT);
+        assertThat(tables.prepare(sql.formatted("host"), "10%").estimates().caveats())
+                .contains(Caveat.DISTINCT);
     }
 
     @Test
