@@ -82,6 +82,7 @@ specification that it was built to. None of them is in this repository.
 - [What the first large campaigns with disasters found](disaster-campaigns.md)
 - [Checking every dashboard answer](checker.md)
 - [A second checker, and what it broke](independent-check.md)
+- [Panels that the read path had never seen](unseen-panels.md)
 - [The first version that ran end to end](baseline.md)
 - [That version against a tuned one](baseline-against-tuned.md)
 - [Runs on many machines](real-machines.md)
