@@ -1,7 +1,10 @@
 # The independent check
 
-The check was made six times, each time by a model that had written none of the product. It read the design, the interface and
+The check was made seven times, each time by a model that had written none of the product. It read the design, the interface and
 `docs/`, listed what they promise, and tested that on real local clusters. The third check was short: it ran the record and reviewed four commits.
+
+**[The seventh check](#the-seventh-check), on `27c187bf`, saw no silent loss, drift or wrong answer in recovery.** It found that
+sample servers can take far more memory than their settings say. The sections after it describe the first six checks.
 
 **The sixth check, on `285adcf`, saw no promise break.** The record passed four fresh seeds, with 52 faults, 221,833 row writes and 8,491
 sample reads. `workload` and `check` passed through 9 more faults, and [two new probes](#the-probes-of-the-sixth-check) through 54 rounds.
@@ -15,6 +18,44 @@ A check of this size is unlikely to meet so rare a fault.
 The earlier checks did find breaks, which are kept below. The second found two ways to lose a write, a stale answer that passed for fresh, and
 a node that never became healthy. The third found that one of those fixes was incomplete, and a later review found another lost write. All have fixes.
 Those marked **by the checker** have tests, but only `cbee992` and `273bf7b` have been reviewed by another model.
+
+## The seventh check
+
+It tested the new recovery rules, the column store and its executor on real processes, with throwaway scripts. The promises were
+1, 2, 3 and 6 of [guarantees.md](../docs/guarantees.md), the tables of [recovery.md](../docs/recovery.md), and that no statement ends a node.
+The rule was "right, or refused and reported".
+
+Three writers upserted and deleted 8,000 to 40,000 keys, each write with a value of its own. Two readers compared a 100% and a 10% sample
+with that record at their watermarks. They also repeated eleven aggregates, some at older watermarks, and worked each out again from the
+rows: groups, extremes, moving windows, distinct counts, top lists, and joins to a table that changed. An exact query checked the order
+of three counters in three tablets. After a rollback, samples had to equal the source, and each lost write had to lie in a range of
+`minitable.lost_writes` or of a force's notice.
+
+| kind | sequences on `27c187bf` | count |
+| --- | --- | --- |
+| Logs | Bits flipped in three logs with a split, or with lost bookmarks; in two, with a split and a kill of everything. A dead server beside an old disk. Each server killed in turn. | 5 |
+| Tablets rolled back | Across a split, with one old sample disk, or split again before the samples return. With sample disks as old, or newer. With the controllers. By a single delete. | 6 |
+| Forces | The old replicas return to restarted gateways while the survivor and controllers are paused. The controllers forget the force, with and without the sample servers. | 3 |
+| Controllers rolled back | After `ADD COLUMN`, `DROP`, `TRUNCATE`, `CREATE` and a split, in four orders of restart. The forgotten tables were recovered whole. | 4 |
+| Both sample servers killed | With a fold every 2 s: during a backfill or shard split, after `ADD COLUMN` or a long pause, and with flipped, cut, removed or old files. | 10 |
+| Statements | Long strings, many groups, long lists and deep nesting, two or twelve at once. All nodes stayed up. | 104 |
+
+The runs had 1,191,296 acknowledged row writes, 802 whole sample reads, 7,582 aggregates and 2,360 exact queries. None was wrong.
+Rollbacks lost the latest writes of 19,851 keys, all within reported ranges, and no other sequence lost any that was judged.
+Writes from before a force of a lagging survivor were not judged.
+
+Found, and not mended:
+
+- **A sample server's memory is not bounded by its settings.** With a heap of 1 GB and `sample.memory=512MB`, nine groupings at once by 400,000
+  texts of 256 bytes took it from 0.3 to 3.4 GB of anonymous memory, workers apart. A full collection after the first burst left 2.2 GB.
+  The queries timed out or got `53200`, but a small machine would have killed the server. The cause is not known. Native memory that waits
+  for the collector, and the C library's arenas, are the suspects.
+- After controllers forgot a force, one run on `b1ba996e` listed losses in `minitable.lost_writes`, though the record showed none.
+
+These passed on `45ada60b`, and were not repeated: a damaged log beside an emptied disk, a bit flipped under a running sample server, and
+five more orders of tablet rollback, most of them judged without the reported ranges. Not tried at all: partitions other than pauses, the
+loss of unsynced writes, writers that run through a tablet rollback, forcing the controllers, `accept_empty`, memory snapshots, the Java client,
+`REPEATABLE READ`, `salvage`, large updates, and samples of more than 400,000 rows. Most sequences ran once, at a load average of 60 to 100 on 32 cores.
 
 ## The problem
 
