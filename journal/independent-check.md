@@ -50,7 +50,7 @@ Found, and not mended:
   texts of 256 bytes took it from 0.3 to 3.4 GB of anonymous memory, workers apart. A full collection after the first burst left 2.2 GB.
   The queries timed out or got `53200`, but a small machine would have killed the server. The cause is not known. Native memory that waits
   for the collector, and the C library's arenas, are the suspects.
-- After controllers forgot a force, one run on `b1ba996e` listed losses in `minitable.lost_writes`, though the record showed none.
+- After controllers forgot a force, both runs listed losses in `minitable.lost_writes`, though the record showed none.
 
 These passed on `45ada60b`, and were not repeated: a damaged log beside an emptied disk, a bit flipped under a running sample server, and
 five more orders of tablet rollback, most of them judged without the reported ranges. Not tried at all: partitions other than pauses, the
