@@ -29,6 +29,7 @@ final class RequestWindow {
     private final Deque<Request> requests = new ArrayDeque<>();
     private final Map<Key, Latest> latest = new HashMap<>();
     private int bytes;
+    private boolean leftInDoubt;
 
     private record Latest(long sequence, int position) {
         Mutation.Place toPlace() {
@@ -64,6 +65,11 @@ final class RequestWindow {
                     .anyMatch(pending -> Objects.requireNonNull(latest.get(pending.write.key())).sequence != sequence);
         }
 
+        /** Notes that it is given up while an attempt may yet be applied. */
+        void leaveInDoubt() {
+            leftInDoubt = true;
+        }
+
         /** No request with a lower sequence number will be sent again. */
         long finishedBelow() {
             return requests.getFirst().sequence;
@@ -72,6 +78,11 @@ final class RequestWindow {
 
     boolean isEmpty() {
         return requests.isEmpty();
+    }
+
+    /** Whether a late copy of a request that has left the window could still be applied. */
+    boolean hasLeftInDoubt() {
+        return leftInDoubt;
     }
 
     boolean hasRoom() {

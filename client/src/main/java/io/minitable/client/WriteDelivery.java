@@ -208,12 +208,15 @@ final class WriteDelivery {
     }
 
     private void fail(Part part, MinitableException cause) {
-        MinitableException error = part.inDoubt && part.firstSent != 0
-                ? SqlState.OUTCOME_UNKNOWN.error(
-                        "the write may or may not have been applied: " + cause.getMessage(),
-                        "Read the row to find out.")
-                : cause;
-        part.writes.forEach(write -> write.result.completeExceptionally(error));
+        MinitableException error = cause;
+        if (part.inDoubt && part.firstSent != 0) {
+            request.leaveInDoubt();
+            error = SqlState.OUTCOME_UNKNOWN.error(
+                    "the write may or may not have been applied: " + cause.getMessage(), "Read the row to find out.");
+        }
+        for (PendingWrite write : part.writes) {
+            write.result.completeExceptionally(error);
+        }
         finish(part);
     }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * A table's writes, queued by key range. A write leaves at the next turn, unless the range's window is full, which makes
@@ -33,7 +34,7 @@ final class WriteQueues {
         this.routes = routes;
         this.writer = writer;
         this.turns = turns;
-        queues.put(KeyRange.ALL, new RangeQueue(KeyRange.ALL));
+        queues.put(KeyRange.ALL, new RangeQueue(KeyRange.ALL, OptionalLong.empty()));
     }
 
     void add(PendingWrite write) {
@@ -48,11 +49,14 @@ final class WriteQueues {
         /** A force can give two queues one tablet, which must not take what one has finished for finished in the other. */
         private final long lane;
 
+        private final boolean inheritsLane;
         private boolean hasTurn;
 
-        RangeQueue(KeyRange keys) {
+        RangeQueue(KeyRange keys, OptionalLong inheritedLane) {
             this.keys = keys;
-            this.lane = Hashing.xxh3_64().hashBytesToLong(keys.start().bytes());
+            this.lane = inheritedLane.orElse(
+                    Hashing.xxh3_64().hashBytesToLong(keys.start().bytes()));
+            this.inheritsLane = inheritedLane.isPresent();
         }
 
         void add(PendingWrite write) {
@@ -134,9 +138,11 @@ final class WriteQueues {
             return batch;
         }
 
+        /** Only a later request in the same lane rules out a late copy of one that was given up, so that lane is kept. */
         private void divide() {
+            OptionalLong kept = inheritsLane || window.hasLeftInDoubt() ? OptionalLong.of(lane) : OptionalLong.empty();
             for (KeyRange piece : routes.pieces(keys)) {
-                queues.put(piece, new RangeQueue(piece));
+                queues.put(piece, new RangeQueue(piece, kept));
             }
             waiting.forEach(WriteQueues.this::add);
         }

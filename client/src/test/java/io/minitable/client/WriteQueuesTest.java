@@ -237,6 +237,51 @@ class WriteQueuesTest {
                 .isGreaterThan(arrivals.get(1).request.getSequence());
     }
 
+    @Test
+    void aLateCopyOfAWriteThatWasGivenUpIsStillRuledOutAfterSplits() {
+        CompletableFuture<WriteResult> givenUp = write("a7");
+        arrivals.get(0).answer.completeExceptionally(SqlState.OUTCOME_UNKNOWN.error("the leader changed"));
+        world.runFor(A_MOMENT);
+        answer(1, WriteResponse.newBuilder().setTooOldAt(2));
+        assertThat(MinitableException.from(givenUp.exceptionNow()).state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+        splitBehindAWrite('a', "a", "a3", 1);
+        splitBehindAWrite(1, "a3", "a5", 2);
+
+        var _ = write("a7");
+
+        WriteRequest lateCopy = arrivals.getFirst().request;
+        WriteRequest next = arrivals.getLast().request;
+        assertThat(next.getTabletId()).isEqualTo(2);
+        assertThat(next.getClientId()).isEqualTo(lateCopy.getClientId());
+        assertThat(next.getFinishedBelow()).isGreaterThan(lateCopy.getSequence());
+    }
+
+    @Test
+    void queuesThatAForceCouldGiveOneTabletWriteUnderDifferentIds() {
+        splitBehindAWrite('a', "a", "a5", 1);
+        var _ = write("a1");
+        long left = arrivals.getLast().request.getClientId();
+        var _ = write("a7");
+
+        assertThat(arrivals.getLast().request.getClientId()).isNotEqualTo(left);
+    }
+
+    /** A write to the first key of a tablet that ends at "b" learns that it has split, and is then committed. */
+    private void splitBehindAWrite(long tabletId, String start, String cut, long rightId) {
+        var _ = write(start);
+        TabletRoute.Builder half =
+                TabletRoute.newBuilder().setTableId(1).setEpoch(rightId).addReplicas(server.self());
+        answer(
+                arrivals.size() - 1,
+                WriteResponse.newBuilder()
+                        .setRedirect(Redirect.newBuilder()
+                                .addRoutes(half.setTabletId(tabletId)
+                                        .setKeys(Messages.of(new KeyRange(Key.of(start), Key.of(cut)))))
+                                .addRoutes(half.setTabletId(rightId)
+                                        .setKeys(Messages.of(new KeyRange(Key.of(cut), Key.of("b")))))));
+        commit(arrivals.size() - 1);
+    }
+
     private List<CompletableFuture<WriteResult>> untilMiss(String... keys) {
         var results = table.writeUntilMiss(
                 Stream.of(keys).map(key -> Write.delete(table.key(key))).toList());
