@@ -1,0 +1,53 @@
+# Dashboards on shards of real size
+
+The first release was fast on ten panels, and nothing measured any others. So the benchmark came first: `workload --dashboards`, which
+loads, churns and queries any folder of tables and panels. [column-store.md](column-store.md), [scan-executor.md](scan-executor.md) and
+[reuse.md](reuse.md) have the designs. This page has what the whole did, step by step.
+
+## Checking answers
+
+| option | verdict |
+| --- | --- |
+| Extend the history checker | No. It knows one table and computes each panel itself. |
+| DuckDB on a copy | No. The panels need translating, and the product uses DuckDB for its functions. |
+| PostgreSQL with every version of every row | Built. No key changes twice in a run and each write is conditional on the row that it replaces, so the final source plus the replaced rows give any watermark. |
+
+The oracle's first load of 40 million rows hit the default `statement_timeout`: one `COPY` from the source gave about 55,000 rows a second. Twelve
+at once were bound by the tablet servers' workers, at about 3 cores each. Exporting the source is a slow path of its own.
+
+## The first release
+
+Two tables of 10 million rows, each panel by itself, on a busy machine: 2.6 times the CPU of the better peer when first asked (geometric
+mean of 95 panels), and 67 panels over 1.5 times. The worst were joins, at 45 to 135 times.
+
+At full size with 300 analysts it collapsed: dashboards took 66 s at the median, and 31% of panels were missed.
+
+## Steps, at full size
+
+Two tables of 40 million rows on nine machines, as in the manual. One run each. The first two rows ask each of the 100 panels by itself
+on the 100% sample, with a limit of 4 s.
+
+| commit | what it added | result |
+| --- | --- | --- |
+| 594e79a | column store, executor, mergeable states | Median 240 ms when first asked, and 79 with other filters. 14 panels passed 4 s every time. |
+| 9dc7791 | broadcast joins, folded constants | By accident on one server: 170 and 66 ms. None passed 4 s the second time, and all 100 took 12.7 s, against 87.6. |
+| 9dc7791 | 300 analysts, one server for both shards | Dashboards: p50 334 ms, p99 23 s. Six ordinary panels failed with `53200`. |
+| 9dc7791 | 300 analysts, two servers | p50 194 ms, p99 4.0 s, no miss, 3.5 cores a server. |
+| 209b095c | a reserve of memory, and spilling as the last resort | p50 129 ms, p99 4.7 s, 2 misses, 2.8 cores. The warm-up was longer, so the median's gain is not the change's. |
+
+## What only this size showed
+
+- One constant that was not folded, `to_timestamp` of two literals, sent every Superset panel to the fallback. The tests passed, since the
+  fallback is right. Watch `minitable_sample_fallbacks_total` in every benchmark.
+- A shared memory budget made panels fail because of their neighbours. Failing the largest was the first design. Now a query that runs short
+  starts again in its turn with a reserve, and only then goes to DuckDB. The price is a long tail in place of an error: a top list over paths took 37 s once.
+- The tail is merging, not scanning. Ranking by an average, distinct counts for each of many groups, and a join of two large sets of groups all bring
+  up to millions of groups or values to one thread.
+
+## What to try next
+
+1. Parallel merges of value sets and of large group tables, and columnar pages to the gateway.
+2. Rounds for ranking by an average under `HAVING`, and reuse for joins whose side moves with the watermark.
+3. Warm the kernels and the derived columns at start: the first minute's p99 is five times the steady one.
+4. The comparison that the design asked for, with the old store after its cheap gaps were closed, was not made. `25d7350e` is the last commit
+   with the DuckDB store under typed plans.
