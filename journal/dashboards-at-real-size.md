@@ -13,7 +13,8 @@ loads, churns and queries any folder of tables and panels. [column-store.md](col
 | PostgreSQL with every version of every row | Built. No key changes twice in a run and each write is conditional on the row that it replaces, so the final source plus the replaced rows give any watermark. |
 
 The oracle's first load of 40 million rows hit the default `statement_timeout`: one `COPY` from the source gave about 55,000 rows a second. Twelve
-at once were bound by the tablet servers' workers, at about 3 cores each. Exporting the source is a slow path of its own.
+at once were bound by the tablet servers' workers, at about 3 cores each. Exporting the source is a slow path of its own. With one PostgreSQL for each
+large table, the check took 14 minutes on 8 cores, and all 100 answers were right.
 
 ## The first release
 
