@@ -57,7 +57,21 @@ each other when they have sent nothing for 250 ms.
 The outside check imitated a snapshot by copying the bookmark back. That file now holds the time of its writing, which must agree
 with its change time. This catches copies only. A real snapshot is caught by the counts.
 
-## Left open
+## A record inside a value
 
-After a bad record whose length is bad too, the scan tries every byte. A value that holds a whole record with the right checksum for
-that file could be taken for one. A secret salt in each file's header would close that, and needs a new format.
+After a bad length the scan tries every byte, and the salt was the file's number, so a user could store a value that passed for a record.
+
+| option | verdict |
+| --- | --- |
+| A secret of 32 bits in the checksum. | One value of 16 MB holds half a million guesses. |
+| A secret in the file's header. | One bad sector would then take the whole file. Working it out from the records lets the forger choose it. |
+| **64 bits in the file's name, masking checksum and length, mixed with the offset.** | No byte more for a record, and a copy of a true record fails too. |
+
+## A good state beside three bad logs
+
+A store that had flushed past a hole could not skip it unless a state record followed, since the hole might have changed the members. A test
+that damaged one entry in all three logs, just before a crash, blocked for good. Each entry's record now names the members before it. A hole
+with the same term on both sides can also be entered half way.
+
+The entries after a hole were dropped when the log reached 2 GB, though they may be the last copies. They are now copied forward, as records of
+their own kind: as ordinary copies they would have been replayed over newer entries.

@@ -5,13 +5,21 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupEntry;
+import io.minitable.protocol.GroupLogRecord;
+import io.minitable.replication.disk.Frames;
 import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.replication.log.SegmentFile;
 import io.minitable.simulation.World;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage on several disks at once. {@link History} fails a test in which an applied write is replaced. */
@@ -92,6 +100,91 @@ class DamagedLogsTest {
 
         members.forEach(TestNode::restart);
         assertThat(groups.write(GROUP, 1)).isGreaterThan(index + 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, false", "0, 20, false", "0, 20, true", "1, 20, true", "0, 0, true", "5, 0, false", "5, 20, false"
+    })
+    void oneStoreThatHasFlushedAnEntryStandsInForEveryCopy(int flushedAfter, int unflushed, boolean settled) {
+        writeAndSettle(3);
+        groups.write(GROUP, 1 + flushedAfter);
+        groups.awaitSettled(GROUP);
+        world.await(first.store.flush());
+        long index = Math.max(groups.history.lastIndex(GROUP), groups.write(GROUP, unflushed));
+        groups.found(QUIET, 3);
+        groups.write(QUIET, 2);
+        world.runFor(Duration.ofSeconds(settled ? 2 : 0));
+        groups.nodes.forEach(TestNode::crash);
+        groups.nodes.forEach(node -> damage(node, 300 - (flushedAfter + unflushed == 0 ? 1 : 0)));
+        groups.nodes.forEach(TestNode::start);
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+        groups.awaitSettled(GROUP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aStoreThatEndsInsideAHoleStandsInForTheEntriesBefore(int beyond) {
+        groups.found(GROUP, 3);
+        groups.write(GROUP, 4);
+        groups.awaitSettled(GROUP);
+        world.await(first.store.flush());
+        long index = groups.write(GROUP, 6);
+        world.runFor(Duration.ofMillis(20));
+        groups.nodes.forEach(TestNode::crash);
+        groups.nodes.forEach(node -> damage(node, 2));
+        damage(first, IntStream.rangeClosed(3, 3 + beyond).toArray());
+        groups.nodes.forEach(TestNode::start);
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+        groups.awaitSettled(GROUP);
+    }
+
+    @Test
+    void goodEntriesAfterAHoleOutlastAFullLog() {
+        TestGroups small = new TestGroups(2, 4);
+        List<TestNode> members = small.nodes.subList(0, 3);
+        small.found(GROUP, 3);
+        long index = small.write(GROUP, 20);
+        small.awaitSettled(GROUP);
+        small.world.runFor(Duration.ofSeconds(2));
+        members.forEach(TestNode::crash);
+        damage(members.get(0), 5);
+        members.subList(1, 3).forEach(node -> damage(node, 15));
+        TestNode busy = members.getFirst();
+        busy.start();
+        small.create(busy, QUIET, List.of(busy));
+        small.write(QUIET, 6000);
+        assertThat(busy.disk.list()).noneMatch(name -> name.startsWith("log-0000000001"));
+        members.forEach(TestNode::restart);
+
+        assertThat(small.write(GROUP, 1)).isGreaterThan(index);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecordInsideAValueIsNotTakenForOneAfterABadLength(boolean copiedFromTheSameFile) {
+        TestNode leader = groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        SegmentFile file = SegmentFile.named(first.disk.list().getFirst()).orElseThrow();
+        GroupLogRecord forged = GroupLogRecord.newBuilder()
+                .setGroupId(GROUP)
+                .setBeginsWrite(true)
+                .setEntry(GroupEntry.newBuilder().setIndex(2).setTerm(1000))
+                .build();
+        ByteBuffer value = ByteBuffer.allocate(Frames.size(forged));
+        Frames.put(value, forged, copiedFromTheSameFile ? file.salt(SegmentFile.HEADER_BYTES) : file.number());
+        int recordOffset = (int) first.disk.size(file.name());
+        world.await(leader.group(GROUP).propose(ByteString.copyFrom(value.array())));
+        long index = groups.write(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        first.crash();
+        first.disk.corrupt(file.name(), recordOffset + 4);
+        first.start();
+
+        assertThat(first.group(GROUP).term()).isLessThan(1000);
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+        groups.awaitSettled(GROUP);
     }
 
     @Test

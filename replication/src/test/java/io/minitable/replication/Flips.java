@@ -3,6 +3,7 @@ package io.minitable.replication;
 import io.minitable.protocol.GroupLogRecord;
 import io.minitable.replication.disk.Frames;
 import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.replication.log.SegmentFile;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -12,8 +13,6 @@ import java.util.random.RandomGenerator;
 
 /** Flipped bits in the logs of nodes that are down. */
 final class Flips {
-    private static final int SEGMENT_HEADER_BYTES = 8;
-
     private Flips() {}
 
     static void anywhere(MemoryDisk disk, RandomGenerator random) {
@@ -30,11 +29,11 @@ final class Flips {
         for (TestNode node : nodes) {
             for (String name : segments(node.disk)) {
                 ByteBuffer bytes = node.disk.read(name, 0, (int) node.disk.size(name));
-                int salt = Integer.parseInt(name.substring("log-".length()));
-                int offset = SEGMENT_HEADER_BYTES;
-                Optional<GroupLogRecord> record = Frames.get(bytes, offset, GroupLogRecord.parser(), salt);
+                SegmentFile file = SegmentFile.named(name).orElseThrow();
+                int offset = SegmentFile.HEADER_BYTES;
+                Optional<GroupLogRecord> record = Frames.get(bytes, offset, GroupLogRecord.parser(), file.salt(offset));
                 while (record.isPresent()) {
-                    int end = (int) Frames.end(bytes, offset);
+                    int end = (int) Frames.end(bytes, offset, file.salt(offset));
                     if (record.get().hasEntry()
                             && random.nextInt(8) == 0
                             && damaged.add(List.of(
@@ -43,7 +42,7 @@ final class Flips {
                         node.disk.corrupt(name, random.nextInt(offset, end));
                     }
                     offset = end;
-                    record = Frames.get(bytes, offset, GroupLogRecord.parser(), salt);
+                    record = Frames.get(bytes, offset, GroupLogRecord.parser(), file.salt(offset));
                 }
             }
         }

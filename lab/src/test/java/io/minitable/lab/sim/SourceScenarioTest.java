@@ -60,7 +60,7 @@ class SourceScenarioTest {
             assertThat(leader().disks().log().list())
                     .filteredOn(name -> name.startsWith("log-"))
                     .hasSizeLessThan(10)
-                    .doesNotContain("log-0000000001");
+                    .noneMatch(name -> name.startsWith("log-0000000001"));
             cluster.nodes().forEach(SimulatedNode::restart);
         }
     }

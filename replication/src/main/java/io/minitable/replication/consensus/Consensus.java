@@ -16,6 +16,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.microraft.impl.task.RaftStateSummaryPublishTask;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -68,7 +69,7 @@ public final class Consensus {
         this.surroundings = surroundings;
         this.log = log;
         this.owner = owner;
-        this.bridge = new LogBridge(log);
+        this.bridge = new LogBridge(log, failures);
         Wiring wiring = new Wiring();
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(log.groupId())
@@ -278,7 +279,7 @@ public final class Consensus {
                             if (timer == electionTimers && node.getLeaderEndpoint() == null) {
                                 node.toFollower(log.term());
                                 if (isVoter()) {
-                                    node.runPreVote();
+                                    failures.guard(new PreVoteTask(node, log.term()));
                                 }
                             }
                         }));
@@ -298,7 +299,7 @@ public final class Consensus {
         @Override
         public void schedule(Runnable task, long delay, TimeUnit unit) {
             if (task instanceof PreVoteTimeoutTask || task instanceof LeaderElectionTimeoutTask) {
-                scheduleElectionRetry();
+                failures.guard(Consensus.this::scheduleElectionRetry);
             } else if (!(task instanceof RaftStateSummaryPublishTask)) {
                 surroundings.ticker().schedule(unit.toMillis(delay) / Ticker.MICRORAFT_MILLIS, () -> run(task));
             }

@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogBridge implements RaftStore, StateMachine {
     private final GroupLog log;
+    private final Failures failures;
     private ByteString proposed = ByteString.EMPTY;
     private GroupMessage.@Nullable Append received;
 
-    LogBridge(GroupLog log) {
+    LogBridge(GroupLog log, Failures failures) {
+        this.failures = failures;
         this.log = log;
     }
 
@@ -46,10 +48,10 @@ final class LogBridge implements RaftStore, StateMachine {
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
         for (LogEntry entry : entries) {
-            log.append(
+            failures.guard(() -> log.append(
                     received == null
                             ? own(entry)
-                            : received.getEntries((int) (entry.getIndex() - received.getPreviousIndex() - 1)));
+                            : received.getEntries((int) (entry.getIndex() - received.getPreviousIndex() - 1))));
         }
     }
 
@@ -66,12 +68,13 @@ final class LogBridge implements RaftStore, StateMachine {
 
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        log.vote(state.getTerm(), state.getVotedFor() == null ? 0 : Model.id(state.getVotedFor()));
+        failures.guard(
+                () -> log.vote(state.getTerm(), state.getVotedFor() == null ? 0 : Model.id(state.getVotedFor())));
     }
 
     @Override
     public void truncateLogEntriesFrom(long index) {
-        log.truncateFrom(index);
+        failures.guard(() -> log.truncateFrom(index));
     }
 
     @Override

@@ -51,6 +51,9 @@ public interface Disk extends AutoCloseable {
     /** Frees the bookmark's memory, once the log has ended. */
     void removeBookmark();
 
+    /** A number for the name of a file, which nobody can guess who cannot list the folder. */
+    long newSecret();
+
     /** The space that is left. */
     long freeBytes();
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk {
     private static final String ASIDE = "aside";
     private static final String UNFINISHED = ".unfinished";
+    private static final SecureRandom SECRETS = new SecureRandom();
 
     private final Path folder;
     private final BookmarkFile bookmarkFile;
@@ -157,6 +159,11 @@ public final class FileDisk implements Disk {
     @Override
     public void removeBookmark() {
         run(bookmarkFile::delete);
+    }
+
+    @Override
+    public long newSecret() {
+        return SECRETS.nextLong();
     }
 
     @Override

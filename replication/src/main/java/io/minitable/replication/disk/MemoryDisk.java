@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class MemoryDisk implements Disk {
     private final Map<String, Content> files = new TreeMap<>();
     private final Map<String, ByteString> aside = new TreeMap<>();
     private long freeBytes = Long.MAX_VALUE;
+    private long secrets;
     private @Nullable Bookmark bookmark;
 
     /** Cuts the power: each file keeps its unsynced writes up to a random point, and the last of them is torn. */
@@ -42,6 +44,7 @@ public final class MemoryDisk implements Disk {
             copy.file(name).unsynced.addAll(file.unsynced);
         });
         copy.aside.putAll(aside);
+        copy.secrets = secrets;
         return copy;
     }
 
@@ -145,6 +148,11 @@ public final class MemoryDisk implements Disk {
     @Override
     public synchronized void removeBookmark() {
         bookmark = null;
+    }
+
+    @Override
+    public synchronized long newSecret() {
+        return new SplittableRandom(++secrets).nextLong();
     }
 
     @Override

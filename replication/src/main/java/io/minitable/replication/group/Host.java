@@ -87,6 +87,7 @@ public final class Host<R> implements ReplicationHost<R> {
         this.store = store;
         this.logs = recovery.logs();
         this.flusher = new Flusher<>(environment, store, replicas.values());
+        recovery.shared().beforeHalting(flusher::flush);
         this.peers = new Peers(
                 surroundings,
                 new Arbiters(surroundings, logs.values(), this::rewind),

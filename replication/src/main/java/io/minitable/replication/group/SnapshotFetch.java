@@ -50,9 +50,13 @@ final class SnapshotFetch<R> {
 
     private void open(GroupSnapshotResponse response) {
         GroupPosition position = response.getPosition();
-        boolean useful = replica.isOpen()
-                && position.getIndex() > replica.appliedIndex()
-                && position.getIndex() >= replica.log().baseIndex();
+        if (replica.isOpen() && position.getIndex() <= replica.appliedIndex()) {
+            // The machine is ahead of a log that was damaged, which only needs a place to begin again.
+            then(replica.prepareFor(position).thenApply(_ -> true), _ -> end(), this::end);
+            return;
+        }
+        boolean useful =
+                replica.isOpen() && position.getIndex() >= replica.log().baseIndex();
         Optional<SnapshotSink<R>> sink =
                 useful ? host.store.receive(replica.id(), response.getContent()) : Optional.empty();
         if (sink.isEmpty()) {

@@ -2,6 +2,7 @@ package io.minitable.replication.group;
 
 import io.minitable.replication.consensus.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import io.minitable.replication.log.LogLimits;
 import io.minitable.replication.log.SharedLog;
 import java.util.Collection;
 import java.util.Map;
@@ -55,15 +56,30 @@ final class Trimmer<R> {
         int needed = cut;
         for (GroupLog log : logs) {
             if (log.firstSegment() < cut) {
-                if (shared.segmentCount() > shared.limits().maxSegments()
-                        && log.damage().dropFragments()) {
-                    LOGGER.error("the log is full, so group {} gives up the entries after its damage", log.groupId());
-                }
+                rescueFragments(log, cut);
                 trim(log, cut, pressed ? Long.MAX_VALUE : claims.getOrDefault(log.groupId(), Long.MAX_VALUE), pressed);
                 needed = Math.min(needed, log.firstSegment());
             }
         }
         shared.deleteBefore(needed);
+    }
+
+    /** The entries beyond a hole may be the only good copies, so they move along unless they fill half of the log. */
+    private void rescueFragments(GroupLog log, int cut) {
+        SharedLog shared = surroundings.sharedLog();
+        LogLimits limits = shared.limits();
+        if (log.damage().fragmentBytes() <= (long) limits.maxSegments() * limits.segmentBytes() / 2) {
+            relocating = relocating
+                    || (2 * shared.segmentCount() > limits.maxSegments()
+                            && log.damage().relocate(cut, this::relocated));
+        } else if (shared.segmentCount() > limits.maxSegments() && log.damage().dropFragments()) {
+            LOGGER.error("the log is full, so group {} gives up the entries after its damage", log.groupId());
+        }
+    }
+
+    private void relocated() {
+        relocating = false;
+        trimmedSegment = Integer.MIN_VALUE;
     }
 
     private void trim(GroupLog log, int cut, long claimedIndex, boolean pressed) {
@@ -86,10 +102,7 @@ final class Trimmer<R> {
         if (oldIndex > log.commitIndex() && log.baseIndex() == log.commitIndex() && !relocating) {
             relocating = true;
             onRelocation.run();
-            log.relocate(() -> {
-                relocating = false;
-                trimmedSegment = 0;
-            });
+            log.relocate(this::relocated);
         }
     }
 }

@@ -2,7 +2,7 @@ package io.minitable.replication.log;
 
 import io.minitable.protocol.FetchEntriesResponse;
 import io.minitable.protocol.GroupEntry;
-import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.GroupLogRecord;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * What a group's log is known to have lost, and the good entries beyond the loss. The log itself is always one without
@@ -56,6 +57,45 @@ public final class Damage {
         fragments.clear();
     }
 
+    /** The size of the entries beyond the holes. */
+    public long fragmentBytes() {
+        return entries().mapToLong(entry -> entry.sizeBytes).sum();
+    }
+
+    /** Begins to copy some entries from beyond the holes out of the segments before one, if any are there, and says so. */
+    public boolean relocate(int segment, Runnable done) {
+        for (Fragment fragment : exists() ? fragments : List.<Fragment>of()) {
+            for (Entry entry : fragment.entries) {
+                if (Segments.segment(entry.position) < segment) {
+                    shared.read(partAfter(fragment, entry.index() - 1), contents -> {
+                        if (fragments.contains(fragment)) {
+                            contents.forEach(content -> relocate(fragment, content));
+                            log.restate();
+                        }
+                        log.whenSynced(done);
+                    });
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void relocate(Fragment fragment, GroupEntry content) {
+        long previousIndex = content.getIndex() - 1;
+        SharedLog.Place place = shared.append(GroupLogRecord.newBuilder()
+                .setGroupId(log.groupId())
+                .setCommitIndex(fragment.commitIndex)
+                .setPreviousTerm(fragment.at(previousIndex).term())
+                .setMembersIndex(fragment.membersIndexAt(previousIndex))
+                .setStray(content));
+        fragment.after(previousIndex).set(0, new Entry(content, place.position(), place.sizeBytes()));
+    }
+
+    private Stream<Entry> entries() {
+        return exists() ? fragments.stream().flatMap(fragment -> fragment.entries.stream()) : Stream.empty();
+    }
+
     /** Gives up the entries beyond the holes, so that their segments can go. Says whether there were any. */
     public boolean dropFragments() {
         return fragments.removeIf(_ -> true);
@@ -67,16 +107,15 @@ public final class Damage {
         LogEnd known = new LogEnd(committed.getTerm(), committed.getIndex());
         for (Fragment fragment : fragments.reversed()) {
             long commitIndex = Math.max(fragment.commitIndex, fragment.has(known) ? known.index() : 0);
+            if (fragment.end().equals(lostEnd)) {
+                // Nothing came after it, so these are the entries that the machine was given.
+                commitIndex = Math.max(commitIndex, appliedIndex);
+            }
             long index = Math.min(appliedIndex, Math.min(commitIndex, fragment.lastIndex()));
-            if (index > Math.max(fragment.previous.index(), log.commitIndex())
-                    && known.index() >= fragment.previous.index()
-                    && committed.getMembers().getIndex() <= index) {
-                GroupPosition base = GroupPosition.newBuilder()
-                        .setIndex(index)
-                        .setTerm(fragment.at(index).term())
-                        .setMembers(membersAt(fragment, index))
-                        .build();
-                log.restartAt(base, fragment.after(index), commitIndex);
+            Optional<GroupPosition> base = index > log.commitIndex() ? positionAt(fragment, index) : Optional.empty();
+            if (base.isPresent()) {
+                boolean continues = fragment.reaches(index);
+                log.restartAt(base.get(), continues ? fragment.after(index) : List.of(), commitIndex);
                 log.restate();
                 break;
             }
@@ -86,13 +125,27 @@ public final class Damage {
         }
     }
 
-    private GroupMembers membersAt(Fragment fragment, long index) {
-        GroupMembers members = committed.getMembers();
-        for (Entry entry : fragment.entries) {
-            GroupMembers changed = entry.members();
-            members = changed != null && entry.index() <= index ? changed : members;
+    /** A committed index in a fragment or in the hole before it, if its term and members can be told. */
+    private Optional<GroupPosition> positionAt(Fragment fragment, long index) {
+        long nearest = Math.max(index, fragment.previous.index());
+        int term = fragment.at(nearest).term();
+        boolean amongEntries = index > fragment.previous.index();
+        if (!amongEntries
+                && (fragment.membersIndex == 0 || (index < nearest && term != log.termAt(log.commitIndex())))) {
+            return Optional.empty();
         }
-        return members;
+        boolean stateIsLater = amongEntries && committed.getIndex() >= fragment.previous.index();
+        return fragment.changeThrough(index)
+                .or(() -> Stream.of(committed.getMembers(), log.committedMembers())
+                        .filter(members -> members.getIndex() > 0 && members.getIndex() == fragment.membersIndex)
+                        .findFirst())
+                .or(() -> Optional.of(committed.getMembers()).filter(_ -> stateIsLater))
+                .filter(members -> members.getIndex() <= index)
+                .map(members -> GroupPosition.newBuilder()
+                        .setIndex(index)
+                        .setTerm(term)
+                        .setMembers(members)
+                        .build());
     }
 
     /**
@@ -191,8 +244,6 @@ public final class Damage {
 
     /** The position of the oldest record that the fragments need. */
     long firstPosition() {
-        return fragments.isEmpty() || !exists()
-                ? Long.MAX_VALUE
-                : fragments.getFirst().entries.getFirst().position;
+        return entries().mapToLong(entry -> entry.position).min().orElse(Long.MAX_VALUE);
     }
 }

@@ -1,13 +1,19 @@
 package io.minitable.replication.log;
 
+import io.minitable.protocol.GroupMembers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Entries that followed each other in a group's log. Like an append, they continue any log that has the entry before them. */
 final class Fragment {
     final List<Entry> entries = new ArrayList<>();
     LogEnd previous;
     long commitIndex;
+
+    /** The index of the members as of {@link #previous}, or 0 if that is not known. */
+    long membersIndex;
 
     /** Whether the first entry is known to have followed the base, whose term a record of format 1 does not give. */
     final boolean followsBase;
@@ -44,10 +50,24 @@ final class Fragment {
         return entries.subList(countThrough(index), entries.size());
     }
 
+    /** The index of the members as of an index that the fragment reaches, or 0 if that is not known. */
+    long membersIndexAt(long index) {
+        return changeThrough(index).map(GroupMembers::getIndex).orElse(membersIndex);
+    }
+
+    /** The last change of members among the entries up to an index. */
+    Optional<GroupMembers> changeThrough(long index) {
+        return entries.reversed().stream()
+                .filter(entry -> entry.index() <= index)
+                .flatMap(entry -> Stream.ofNullable(entry.members()))
+                .findFirst();
+    }
+
     void dropThrough(long index) {
         long last = Math.min(index, lastIndex());
         if (last > previous.index()) {
             LogEnd newPrevious = at(last);
+            membersIndex = membersIndexAt(last);
             entries.subList(0, countThrough(last)).clear();
             previous = newPrevious;
         }

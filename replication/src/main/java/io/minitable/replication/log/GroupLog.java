@@ -370,7 +370,8 @@ public final class GroupLog {
     private GroupLogRecord.Builder record(GroupEntry next) {
         int previousTerm = termAt(lastIndex());
         return record().setPreviousTerm(previousTerm == next.getTerm() ? 0 : previousTerm)
-                .setTerm(term == next.getTerm() ? 0 : term);
+                .setTerm(term == next.getTerm() ? 0 : term)
+                .setMembersIndex(effectiveMembers().getIndex());
     }
 
     private GroupLogRecord.Builder record() {

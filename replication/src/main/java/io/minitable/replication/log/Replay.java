@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replay {
     private final List<Fragment> fragments = new ArrayList<>();
+    private final List<Fragment> strays = new ArrayList<>();
     private GroupState state = GroupState.getDefaultInstance();
     private long statePosition;
     private int term;
@@ -37,6 +38,16 @@ final class Replay {
     }
 
     void add(GroupLogRecord record, long position, int sizeBytes) {
+        if (record.hasStray()) {
+            Fragment last = strays.isEmpty() ? null : strays.getLast();
+            boolean continues = last != null && last.end().equals(previous(record, record.getStray()));
+            Fragment extended = extend(continues ? last : null, record, record.getStray(), position, sizeBytes);
+            extended.commitIndex = record.getCommitIndex();
+            if (!continues) {
+                strays.add(extended);
+            }
+            return;
+        }
         if (record.hasCopy()) {
             copies = extend(copies, record, record.getCopy(), position, sizeBytes);
             return;
@@ -90,13 +101,20 @@ final class Replay {
     private Fragment extend(
             @Nullable Fragment fragment, GroupLogRecord record, GroupEntry entry, long position, int sizeBytes) {
         long previousIndex = entry.getIndex() - 1;
-        int previousTerm = record.getPreviousTerm() == 0 ? entry.getTerm() : record.getPreviousTerm();
         Fragment extended = fragment != null && fragment.reaches(previousIndex)
                 ? fragment
-                : new Fragment(new LogEnd(previousTerm, previousIndex), holes == 0);
+                : new Fragment(previous(record, entry), holes == 0);
+        if (previousIndex == extended.previous.index()) {
+            extended.membersIndex = record.getMembersIndex();
+        }
         extended.after(previousIndex).clear();
         extended.entries.add(new Entry(entry, position, sizeBytes));
         return extended;
+    }
+
+    private static LogEnd previous(GroupLogRecord record, GroupEntry entry) {
+        return new LogEnd(
+                record.getPreviousTerm() == 0 ? entry.getTerm() : record.getPreviousTerm(), entry.getIndex() - 1);
     }
 
     /** Joins the fragments in the order in which they were written, and leaves to the log those that do not fit. */
@@ -109,6 +127,7 @@ final class Replay {
                 apart.add(fragment);
             }
         }
+        apart.addAll(strays);
         if (whole.has(end)) {
             whole.after(end.index()).clear();
         }

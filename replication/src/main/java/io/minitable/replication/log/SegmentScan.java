@@ -15,6 +15,7 @@ final class SegmentScan {
 
     private static final byte END_TAG = GroupLogRecord.END_OF_SEGMENT_FIELD_NUMBER << 3 | 2;
 
+    private final SegmentFile file;
     private final int segment;
     private final ByteBuffer bytes;
     private final Visitor visitor;
@@ -34,8 +35,9 @@ final class SegmentScan {
         long syncedPosition();
     }
 
-    SegmentScan(int segment, ByteBuffer bytes, Visitor visitor) {
-        this.segment = segment;
+    SegmentScan(SegmentFile file, ByteBuffer bytes, Visitor visitor) {
+        this.file = file;
+        this.segment = file.number();
         this.bytes = bytes;
         this.visitor = visitor;
     }
@@ -54,7 +56,7 @@ final class SegmentScan {
         int offset = Segments.HEADER_BYTES;
         while (true) {
             Optional<GroupLogRecord> record = record(offset);
-            long end = Frames.end(bytes, offset);
+            long end = Frames.end(bytes, offset, file.salt(offset));
             int start = offset;
             if (record.isEmpty()) {
                 unproven.add(() -> {
@@ -94,7 +96,7 @@ final class SegmentScan {
 
     /** Tries where the bad record's length points, and then every byte. Gives -1 if no good record follows. */
     private int nextGoodOffset(int badOffset) {
-        long end = Frames.end(bytes, badOffset);
+        long end = Frames.end(bytes, badOffset, file.salt(badOffset));
         if (end < bytes.limit() && record((int) end).isPresent()) {
             return (int) end;
         }
@@ -102,7 +104,7 @@ final class SegmentScan {
             byte tag = bytes.get(offset + Frames.HEADER_BYTES);
             // Parsing refuses a false start sooner than a checksum over the length that it claims.
             if ((tag == GROUP_TAG || tag == END_TAG)
-                    && Frames.getUnchecked(bytes, offset, GroupLogRecord.parser())
+                    && Frames.getUnchecked(bytes, offset, GroupLogRecord.parser(), file.salt(offset))
                             .isPresent()
                     && record(offset).isPresent()) {
                 return offset;
@@ -112,6 +114,6 @@ final class SegmentScan {
     }
 
     private Optional<GroupLogRecord> record(int offset) {
-        return Frames.get(bytes, offset, GroupLogRecord.parser(), segment);
+        return Frames.get(bytes, offset, GroupLogRecord.parser(), file.salt(offset));
     }
 }

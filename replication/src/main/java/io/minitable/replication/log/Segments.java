@@ -1,5 +1,7 @@
 package io.minitable.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
@@ -9,8 +11,11 @@ import io.minitable.replication.disk.Frames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -18,19 +23,19 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * as much or less. Every method that is not static blocks.
  */
 final class Segments {
-    static final int HEADER_BYTES = 8;
+    static final int HEADER_BYTES = SegmentFile.HEADER_BYTES;
 
-    private static final String PREFIX = "log-";
     private static final String SPARE_PREFIX = "spare-";
     private static final int MAX_SPARES = 3;
     private static final int MAGIC = 0x4d544c47;
-    private static final int VERSION = 1;
 
     private final Disk disk;
+    private final Map<Integer, SegmentFile> files = new ConcurrentHashMap<>();
     private final Queue<String> spares = new ConcurrentLinkedQueue<>();
 
     Segments(Disk disk) {
         this.disk = disk;
+        disk.list().forEach(name -> SegmentFile.named(name).ifPresent(file -> files.put(file.number(), file)));
     }
 
     static long position(int segment, int offset) {
@@ -46,10 +51,12 @@ final class Segments {
     }
 
     List<Integer> numbers() {
-        return disk.list().stream()
-                .filter(name -> name.startsWith(PREFIX))
-                .map(name -> Integer.valueOf(name.substring(PREFIX.length())))
-                .toList();
+        return files.keySet().stream().sorted().toList();
+    }
+
+    /** Whether a segment exists in a format that must take no more of users' values. */
+    boolean isOutdated(int segment) {
+        return files.containsKey(segment) && file(segment).secret().isEmpty();
     }
 
     /** Writes records after the last ones of a segment, or after the header of a new one. */
@@ -60,14 +67,17 @@ final class Segments {
         }
         ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
         int segment = segment(position);
-        String name = name(segment);
+        SegmentFile file =
+                files.computeIfAbsent(segment, _ -> new SegmentFile(segment, OptionalLong.of(disk.newSecret())));
+        String name = file.name();
         boolean first = offset(position) == HEADER_BYTES;
+        int start = first ? 0 : offset(position);
         if (first) {
             Optional.ofNullable(spares.poll()).ifPresent(spare -> disk.rename(spare, name));
-            buffer.putInt(MAGIC).putShort((short) VERSION).putShort((short) ~VERSION);
+            buffer.putInt(MAGIC).putShort((short) file.format()).putShort((short) ~file.format());
         }
-        records.forEach(record -> Frames.put(buffer, record, segment));
-        disk.write(name, first ? 0 : offset(position), buffer.flip());
+        records.forEach(record -> Frames.put(buffer, record, file.salt(start + buffer.position())));
+        disk.write(name, start, buffer.flip());
         disk.sync(name);
     }
 
@@ -81,13 +91,22 @@ final class Segments {
                 to++;
             }
             Entry last = entries.get(to - 1);
-            String name = name(segment(start));
+            SegmentFile file = file(segment(start));
+            String name = file.name();
             ByteBuffer bytes = disk.read(name, offset(start), (int) (last.position - start) + last.sizeBytes);
             for (Entry entry : entries.subList(from, to)) {
                 GroupLogRecord record = Frames.get(
-                                bytes, (int) (entry.position - start), GroupLogRecord.parser(), segment(start))
+                                bytes,
+                                (int) (entry.position - start),
+                                GroupLogRecord.parser(),
+                                file.salt(offset(entry.position)))
                         .orElseThrow(() -> SqlState.DATA_CORRUPTED.error(name + " fails its checksum"));
-                contents.add(record.hasCopy() ? record.getCopy() : record.getEntry());
+                contents.add(
+                        switch (record.getContentCase()) {
+                            case COPY -> record.getCopy();
+                            case STRAY -> record.getStray();
+                            default -> record.getEntry();
+                        });
             }
         }
         return contents;
@@ -96,8 +115,8 @@ final class Segments {
     /** Visits a segment's good records, and the holes between them. */
     SegmentScan scan(int segment, boolean last, SegmentScan.Visitor visitor) {
         ByteBuffer bytes = content(segment);
-        SegmentScan scan = new SegmentScan(segment, bytes, visitor);
-        scan.run(hasHeader(name(segment), bytes), last);
+        SegmentScan scan = new SegmentScan(file(segment), bytes, visitor);
+        scan.run(hasHeader(file(segment), bytes), last);
         return scan;
     }
 
@@ -124,20 +143,21 @@ final class Segments {
     }
 
     private void delete(int segment) {
-        disk.delete(name(segment));
+        Optional.ofNullable(files.remove(segment)).ifPresent(file -> disk.delete(file.name()));
     }
 
     /** Ends the use of a segment, and keeps its file for a later one unless enough are waiting. */
     void retire(int segment) {
-        if (spares.size() < MAX_SPARES) {
+        if (spares.size() < MAX_SPARES && files.containsKey(segment)) {
             disk.rename(name(segment), SPARE_PREFIX + segment);
+            files.remove(segment);
             spares.add(SPARE_PREFIX + segment);
         } else {
             delete(segment);
         }
     }
 
-    /** The number of a torn segment is used again, and a spare's old records would then pass for new ones. */
+    /** Frees the files that an earlier process kept for later. */
     void deleteSpares() {
         disk.list().stream().filter(name -> name.startsWith(SPARE_PREFIX)).forEach(disk::delete);
     }
@@ -159,21 +179,24 @@ final class Segments {
     }
 
     /** The version is stored twice, so that a damaged header is not taken for another version's. */
-    private static boolean hasHeader(String name, ByteBuffer bytes) {
+    private static boolean hasHeader(SegmentFile file, ByteBuffer bytes) {
         if (bytes.limit() < HEADER_BYTES
                 || bytes.getInt(0) != MAGIC
                 || bytes.getShort(4) != (short) ~bytes.getShort(6)) {
             return false;
         }
-        if (bytes.getShort(4) != VERSION) {
+        if (bytes.getShort(4) != file.format()) {
             throw SqlState.CONFIGURATION_ERROR.error(
-                    name + " has format " + bytes.getShort(4) + ", and this build reads format " + VERSION);
+                    file.name() + " has format " + bytes.getShort(4) + ", and this build reads formats 1 and 2");
         }
         return true;
     }
 
-    private static String name(int segment) {
-        String digits = Integer.toString(segment);
-        return PREFIX + "0".repeat(10 - digits.length()) + digits;
+    private SegmentFile file(int segment) {
+        return requireNonNull(files.get(segment));
+    }
+
+    private String name(int segment) {
+        return file(segment).name();
     }
 }

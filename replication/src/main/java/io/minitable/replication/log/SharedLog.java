@@ -7,6 +7,7 @@ import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
 import io.minitable.replication.disk.Frames;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Pace;
 import io.minitable.rpc.Worker;
 import java.time.Duration;
@@ -37,6 +38,7 @@ public final class SharedLog {
     private final Pace pace;
     private final long run;
 
+    private Supplier<CompletableFuture<Void>> saveState = Futures::done;
     private List<Batch> unwritten = new ArrayList<>();
     private List<Waiter> waiters = new ArrayList<>();
     private long wholeRun;
@@ -83,6 +85,11 @@ public final class SharedLog {
 
     public LogLimits limits() {
         return limits;
+    }
+
+    /** Names what to do before a record that cannot be read halts the node: the state may be its last good copy. */
+    public void beforeHalting(Supplier<CompletableFuture<Void>> save) {
+        saveState = save;
     }
 
     /** Tells this start of the process from all others. */
@@ -173,6 +180,7 @@ public final class SharedLog {
         this.firstSegment = firstSegment;
         this.nextPosition = position;
         this.syncedPosition = position;
+        this.recordsInSegment = segments.isOutdated(Segments.segment(position)) ? limits.segmentRecords() : 0;
     }
 
     Place append(GroupLogRecord.Builder record) {
@@ -225,7 +233,10 @@ public final class SharedLog {
     }
 
     void read(List<Entry> entries, Consumer<List<GroupEntry>> consumer) {
-        haltOnFailure(reader.call(() -> segments.read(entries)).thenAccept(consumer));
+        haltOnFailure(reader.call(() -> segments.read(entries))
+                .exceptionallyCompose(
+                        failure -> saveState.get().thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                .thenAccept(consumer));
     }
 
     void addCachedBytes(long bytes) {
