@@ -36,6 +36,7 @@ specification that it was built to. None of them is in this repository.
 - [Batches of conditional upserts, and hot counters](batched-upserts.md)
 - [How the client orders, batches and retries](client-batching.md)
 - [A client that is restored with its memory](restored-clients.md)
+- [A client's order, and its retries under overload](client-order-and-overload.md)
 - [Writes through SQL](sql-writes.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)

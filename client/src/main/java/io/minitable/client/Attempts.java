@@ -1,26 +1,58 @@
 package io.minitable.client;
 
+import com.google.protobuf.MessageLite;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Redirect;
 import io.minitable.rpc.Backoff;
-import io.minitable.rpc.Loop;
+import io.minitable.rpc.Method;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Decides whether and when an operation on a tablet is tried again. On the loop only. */
-final class Attempts {
-    /** How long to wait for one answer before asking another replica who leads. */
-    static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
+final class Attempts<R extends MessageLite> {
+    /** How long a server may be silent before another replica is asked who leads. */
+    static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    /** A refusal costs an overloaded server too, and it has thousands of requests to refuse. */
+    private static final Duration LONGEST_OVERLOAD_PAUSE = Duration.ofSeconds(1);
+
+    private static final Duration FOREVER = Duration.ofNanos(Long.MAX_VALUE);
+
+    private record Place(long tabletId, String address) {}
+
+    private final Servers servers;
     private final Routes routes;
     private final Backoff backoff;
+    private final Map<Place, OpenCall<R>> open = new HashMap<>(2);
     private int failures;
 
-    Attempts(Routes routes, Loop loop, Duration timeout) {
+    Attempts(Servers servers, Routes routes, Duration timeout) {
+        this.servers = servers;
         this.routes = routes;
-        this.backoff = new Backoff(loop, timeout);
+        this.backoff = new Backoff(servers.loop(), timeout);
+    }
+
+    /** Makes one attempt at the route's target. Its answer may be that to an earlier attempt there. */
+    <Q extends MessageLite> CompletableFuture<R> ask(
+            Routes.Route route, Method<Q, R> method, Q request, Duration patience) {
+        var place = new Place(route.tablet().getTabletId(), route.target().getAddress());
+        OpenCall<R> call =
+                open.computeIfAbsent(place, _ -> new OpenCall<>(servers.loop(), servers.at(place.address), patience));
+        return call.ask(method, request, backoff.remaining(FOREVER)).whenComplete((_, _) -> {
+            if (call.isAnswered()) {
+                open.remove(place);
+            }
+        });
+    }
+
+    /** The request has changed, so the answers to those sent so far say nothing about it. */
+    void forgetCopies() {
+        open.clear();
     }
 
     /** Whether the error says "not here" or "not now", rather than "no". */
@@ -60,7 +92,9 @@ final class Attempts {
             });
         } else if (!isPassing(cause)) {
             giveUp.accept(cause);
-        } else if (!backoff.retry(attempt)) {
+        } else if (!(cause.is(SqlState.OVERLOADED)
+                ? backoff.retry(attempt, LONGEST_OVERLOAD_PAUSE)
+                : backoff.retry(attempt))) {
             giveUp.accept(
                     cause.is(SqlState.OVERLOADED)
                             ? cause

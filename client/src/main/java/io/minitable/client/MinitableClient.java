@@ -32,6 +32,7 @@ public final class MinitableClient implements AutoCloseable {
     private final ControllerChannel controllers;
     private final Writer writer;
     private final SendTurns turns;
+    private final Servers servers;
     private final Admission admission;
     private final Map<Long, TableSession> sessions = new ConcurrentHashMap<>();
 
@@ -43,6 +44,7 @@ public final class MinitableClient implements AutoCloseable {
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
         this.writer = new Writer(environment);
         this.turns = new SendTurns(environment.loop());
+        this.servers = new Servers(environment);
         this.admission = new Admission(options.maxPendingBytes());
     }
 
@@ -84,7 +86,8 @@ public final class MinitableClient implements AutoCloseable {
     private TableSession session(Catalog.Table table) {
         TableSession session = sessions.computeIfAbsent(
                 table.id(),
-                id -> new TableSession(id, environment, controllers, writer, turns, admission, options.timeout()));
+                id -> new TableSession(
+                        id, environment, controllers, writer, turns, servers, admission, options.timeout()));
         session.hear(table.descriptor());
         return session;
     }

@@ -2,22 +2,28 @@ package io.minitable.client;
 
 import io.minitable.core.Key;
 import io.minitable.protocol.Mutation;
+import io.minitable.protocol.WriteRequest.GivenUp;
 import io.minitable.protocol.WriteRequest.Order;
 import io.minitable.rpc.Futures;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The requests that one tablet may yet apply. They may arrive in any order, so a write names the last one to its key in
- * an earlier request, and the tablet turns it away until that one is applied.
+ * The requests that one range of keys may yet apply. They may arrive in any order, and tablets may split, merge or be
+ * forced meanwhile. One rule keeps the writes to a key in order: a request names whatever could still come after it. A
+ * write names the last one to its key in the window, and the tablet turns it away until that one is applied or has left.
+ * A request names those that left in doubt, and the tablet refuses their late copies.
  *
- * <p>Requests leave the window in the order in which they came. So once a write names no earlier one, its request tells
- * the tablet that those are finished, and a late copy of one that was given up cannot overwrite it.
+ * <p>No other window ever sends under this one's ids, so what it says is finished is so on every tablet. A window that
+ * takes over its keys, once it is empty, takes over only its doubts.
  */
 final class RequestWindow {
     /** Tablets remember 16 requests of a client. */
@@ -28,8 +34,13 @@ final class RequestWindow {
 
     private final Deque<Request> requests = new ArrayDeque<>();
     private final Map<Key, Latest> latest = new HashMap<>();
+
+    /** For each id, the last request that left this window, or one before it, in doubt. */
+    private final Map<Long, GivenUp> givenUp = new LinkedHashMap<>();
+
+    private final Writer writer;
+    private long clientId;
     private int bytes;
-    private boolean leftInDoubt;
 
     private record Latest(long sequence, int position) {
         Mutation.Place toPlace() {
@@ -38,6 +49,11 @@ final class RequestWindow {
                     .setPosition(position)
                     .build();
         }
+    }
+
+    RequestWindow(Writer writer) {
+        this.writer = writer;
+        this.clientId = writer.newId();
     }
 
     /** A request, until it and all before it have finished. */
@@ -50,6 +66,7 @@ final class RequestWindow {
         /** Completes once all the requests before this one have finished. */
         final CompletableFuture<Void> oldest = new CompletableFuture<>();
 
+        private final List<Long> idsInDoubt = new ArrayList<>();
         private boolean finished;
 
         private Request(long sequence, List<PendingWrite> writes, Order order, long fingerprint) {
@@ -65,24 +82,47 @@ final class RequestWindow {
                     .anyMatch(pending -> Objects.requireNonNull(latest.get(pending.write.key())).sequence != sequence);
         }
 
-        /** Notes that it is given up while an attempt may yet be applied. */
-        void leaveInDoubt() {
-            leftInDoubt = true;
+        /** Notes that it is given up while an attempt under this id may yet be applied. */
+        void leaveInDoubt(long id) {
+            idsInDoubt.add(id);
         }
 
-        /** No request with a lower sequence number will be sent again. */
-        long finishedBelow() {
-            return requests.getFirst().sequence;
+        RequestWindow window() {
+            return RequestWindow.this;
         }
+    }
+
+    long clientId() {
+        return clientId;
+    }
+
+    /** Takes a new id for the requests to come, unless it has since it had this one. */
+    void abandon(long usedId) {
+        if (clientId == usedId) {
+            clientId = writer.newId();
+        }
+    }
+
+    /** No request with a lower sequence number will be sent again. */
+    long finishedBelow() {
+        return requests.getFirst().sequence;
+    }
+
+    Collection<GivenUp> givenUp() {
+        return givenUp.values();
+    }
+
+    /** Takes over the doubts of an empty window that had some of this one's keys. */
+    void succeed(RequestWindow earlier) {
+        earlier.givenUp.values().forEach(this::noteGivenUp);
+    }
+
+    private void noteGivenUp(GivenUp request) {
+        givenUp.put(request.getClientId(), request);
     }
 
     boolean isEmpty() {
         return requests.isEmpty();
-    }
-
-    /** Whether a late copy of a request that has left the window could still be applied. */
-    boolean hasLeftInDoubt() {
-        return leftInDoubt;
     }
 
     boolean hasRoom() {
@@ -90,7 +130,8 @@ final class RequestWindow {
     }
 
     /** Gives each write its position, and the write that it follows. */
-    Request open(long sequence, List<PendingWrite> writes, Order order, long fingerprint) {
+    Request open(List<PendingWrite> writes, Order order) {
+        long sequence = writer.nextSequence();
         int position = 0;
         for (PendingWrite pending : writes) {
             pending.position = position++;
@@ -101,7 +142,7 @@ final class RequestWindow {
             }
             bytes += pending.write.bytes();
         }
-        Request request = new Request(sequence, writes, order, fingerprint);
+        Request request = new Request(sequence, writes, order, writer.fingerprint(writes));
         requests.addLast(request);
         Futures.complete(requests.getFirst().oldest);
         return request;
@@ -111,6 +152,12 @@ final class RequestWindow {
         request.finished = true;
         while (!requests.isEmpty() && requests.getFirst().finished) {
             Request gone = requests.removeFirst();
+            for (long id : gone.idsInDoubt) {
+                noteGivenUp(GivenUp.newBuilder()
+                        .setClientId(id)
+                        .setSequence(gone.sequence)
+                        .build());
+            }
             for (PendingWrite pending : gone.writes) {
                 latest.remove(pending.write.key(), new Latest(gone.sequence, pending.position));
                 bytes -= pending.write.bytes();

@@ -128,7 +128,7 @@ public final class Table {
                                 .addKeys(key.toByteString())
                                 .build(),
                         response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
-                        Attempts.ANSWER_TIMEOUT))
+                        Attempts.PATIENCE))
                 .thenApply(this::onlyRow);
     }
 

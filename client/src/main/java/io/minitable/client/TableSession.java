@@ -28,6 +28,7 @@ final class TableSession {
     private final Routes routes;
     private final WriteQueues queues;
     private final SendTurns turns;
+    private final Servers servers;
 
     TableSession(
             long tableId,
@@ -35,6 +36,7 @@ final class TableSession {
             ControllerChannel controllers,
             Writer writer,
             SendTurns turns,
+            Servers servers,
             Admission admission,
             Duration timeout) {
         this.environment = environment;
@@ -42,8 +44,9 @@ final class TableSession {
         this.admission = admission;
         this.timeout = timeout;
         this.routes = new Routes(tableId, environment.loop(), controllers);
-        this.queues = new WriteQueues(environment, routes, writer, turns);
+        this.queues = new WriteQueues(servers, routes, writer, turns);
         this.turns = turns;
+        this.servers = servers;
     }
 
     /** Takes note of the forces that the descriptor tells of. */
@@ -86,8 +89,8 @@ final class TableSession {
         CompletableFuture<R> result = new CompletableFuture<>();
         environment
                 .loop()
-                .execute(() -> turns.atNextTurn(() ->
-                        call.attempt(environment, routes, new Attempts(routes, environment.loop(), timeout), result)));
+                .execute(() ->
+                        turns.atNextTurn(() -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
         return result;
     }
 

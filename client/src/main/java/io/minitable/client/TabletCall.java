@@ -6,7 +6,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.TabletRoute;
-import io.minitable.rpc.Environment;
 import io.minitable.rpc.Method;
 import java.time.Duration;
 import java.util.Optional;
@@ -18,7 +17,7 @@ import java.util.function.Function;
  *
  * @param request makes the request for the tablet that is believed to hold the key
  * @param redirect finds the redirect in a response, if it has one
- * @param answerTimeout how long to wait for each attempt
+ * @param answerTimeout how long a server may be silent before another replica is asked
  */
 public record TabletCall<Q extends MessageLite, R extends MessageLite>(
         Key key,
@@ -27,20 +26,18 @@ public record TabletCall<Q extends MessageLite, R extends MessageLite>(
         Function<R, Optional<Redirect>> redirect,
         Duration answerTimeout) {
 
-    void attempt(Environment environment, Routes routes, Attempts attempts, CompletableFuture<R> result) {
+    void attempt(Routes routes, Attempts<R> attempts, CompletableFuture<R> result) {
         if (result.isDone()) {
             return;
         }
-        Runnable again = () -> attempt(environment, routes, attempts, result);
+        Runnable again = () -> attempt(routes, attempts, result);
         Routes.Route route = routes.find(key);
         if (route == null) {
             attempts.locateThen(key, again, result::completeExceptionally);
             return;
         }
         NodeRef node = route.target();
-        environment
-                .rpc()
-                .call(node.getAddress(), method, request.apply(route.tablet()), answerTimeout)
+        attempts.ask(route, method, request.apply(route.tablet()), answerTimeout)
                 .whenComplete((response, callFailure) -> {
                     Throwable failure = routes.outcome(route, callFailure);
                     Optional<Redirect> hint = failure == null ? redirect.apply(response) : Optional.empty();

@@ -7,7 +7,6 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
-import io.minitable.rpc.Environment;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
@@ -22,10 +21,10 @@ import java.util.Map;
  * has inherited the record of whether the whole was applied.
  */
 final class WriteDelivery {
-    private final Environment environment;
+    private final Servers servers;
     private final Routes routes;
     private final Writer writer;
-    private final long lane;
+    private final RequestWindow window;
     private final RequestWindow.Request request;
     private final Runnable onFinished;
     private int unfinished;
@@ -36,8 +35,13 @@ final class WriteDelivery {
      * @param firstSent the timestamp by which tablets judge whether they would remember an earlier attempt
      * @param inDoubt whether an earlier attempt may have been applied, or may yet be
      */
-    private record Part(List<PendingWrite> writes, long clientId, long firstSent, boolean inDoubt, Attempts attempts) {
-        Part with(List<PendingWrite> some, Attempts theirs) {
+    private record Part(
+            List<PendingWrite> writes,
+            long clientId,
+            long firstSent,
+            boolean inDoubt,
+            Attempts<WriteResponse> attempts) {
+        Part with(List<PendingWrite> some, Attempts<WriteResponse> theirs) {
             return new Part(some, clientId, firstSent, inDoubt, theirs);
         }
 
@@ -46,33 +50,24 @@ final class WriteDelivery {
         }
     }
 
-    /** {@code lane} tells the request's window from the writer's others, and is mixed into the client id. */
-    WriteDelivery(
-            Environment environment,
-            Routes routes,
-            Writer writer,
-            long lane,
-            RequestWindow.Request request,
-            Runnable onFinished) {
-        this.environment = environment;
+    WriteDelivery(Servers servers, Routes routes, Writer writer, RequestWindow.Request request, Runnable onFinished) {
+        this.servers = servers;
         this.routes = routes;
         this.writer = writer;
-        this.lane = lane;
+        this.window = request.window();
         this.request = request;
         this.unfinished = request.writes.size();
         this.onFinished = onFinished;
     }
 
     void start() {
-        route(new Part(request.writes, writer.id(), writer.recentTimestamp(), false, newAttempts()));
+        route(new Part(request.writes, window.clientId(), writer.recentTimestamp(), false, newAttempts()));
     }
 
-    private Attempts newAttempts() {
-        return new Attempts(
-                routes,
-                environment.loop(),
-                Duration.ofNanos(request.writes.getFirst().deadlineNanos
-                        - environment.loop().nanoTime()));
+    private Attempts<WriteResponse> newAttempts() {
+        long leftNanos =
+                request.writes.getFirst().deadlineNanos - servers.loop().nanoTime();
+        return new Attempts<>(servers, routes, Duration.ofNanos(leftNanos));
     }
 
     private void route(Part part) {
@@ -107,17 +102,18 @@ final class WriteDelivery {
                 route(rest);
             }
         });
-        route(part.with(writes.subList(0, cut), part.attempts));
+        route(part.with(writes.subList(0, cut), newAttempts()));
     }
 
     private void send(Routes.Route route, Part part) {
         WriteRequest.Builder attempt = WriteRequest.newBuilder()
                 .setTableId(routes.tableId())
                 .setTabletId(route.tablet().getTabletId())
-                .setClientId(part.clientId ^ lane)
+                .setClientId(part.clientId)
                 .setFingerprint(request.fingerprint)
                 .setSequence(request.sequence)
-                .setFinishedBelow(request.finishedBelow())
+                .setFinishedBelow(window.finishedBelow())
+                .addAllGivenUp(window.givenUp())
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(part.firstSent)
                 .setOrder(request.order);
@@ -125,9 +121,8 @@ final class WriteDelivery {
             attempt.addMutations(write.toMutation());
         }
         NodeRef node = route.target();
-        environment
-                .rpc()
-                .call(node.getAddress(), TabletMethods.WRITE, attempt.build(), Attempts.ANSWER_TIMEOUT)
+        part.attempts
+                .ask(route, TabletMethods.WRITE, attempt.build(), Attempts.PATIENCE)
                 .whenComplete((response, callFailure) -> {
                     Throwable failure = routes.outcome(route, callFailure);
                     if (failure != null) {
@@ -166,6 +161,7 @@ final class WriteDelivery {
     /** A request stamped 0 is never applied, so whatever became of its attempts, there is nothing to doubt. */
     private void restamp(Part part, long tabletTime) {
         writer.saw(tabletTime);
+        part.attempts.forgetCopies();
         MinitableException tooOld = SqlState.UNAVAILABLE.error("the retry was too old for the tablet to judge");
         if (part.inDoubt && part.firstSent != 0) {
             fail(part, tooOld);
@@ -179,14 +175,15 @@ final class WriteDelivery {
      * new one, unless the tablet may have let a later write to their keys pass them, or they may have been applied.
      */
     private void changeId(Part part) {
-        writer.abandon(part.clientId);
+        window.abandon(part.clientId);
+        part.attempts.forgetCopies();
         String cause =
                 "the tablet has seen this client's sequence number before, as after a restore from a memory snapshot";
         if ((part.inDoubt && part.firstSent != 0) || request.isFollowed()) {
             fail(part, SqlState.SERIALIZATION_FAILURE.error(cause, "Nothing was written. Try again."));
         } else {
             retry(
-                    new Part(part.writes, writer.id(), part.firstSent, false, part.attempts),
+                    new Part(part.writes, window.clientId(), part.firstSent, false, part.attempts),
                     SqlState.UNAVAILABLE.error(cause));
         }
     }
@@ -210,7 +207,7 @@ final class WriteDelivery {
     private void fail(Part part, MinitableException cause) {
         MinitableException error = cause;
         if (part.inDoubt && part.firstSent != 0) {
-            request.leaveInDoubt();
+            request.leaveInDoubt(part.clientId);
             error = SqlState.OUTCOME_UNKNOWN.error(
                     "the write may or may not have been applied: " + cause.getMessage(), "Read the row to find out.");
         }

@@ -1,18 +1,15 @@
 package io.minitable.client;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.WriteRequest.Order;
-import io.minitable.rpc.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 
 /**
  * A table's writes, queued by key range. A write leaves at the next turn, unless the range's window is full, which makes
@@ -23,18 +20,18 @@ final class WriteQueues {
     private static final int MAX_REQUEST_BYTES = 512 * 1024;
     private static final int MAX_REQUEST_WRITES = 2_000;
 
-    private final Environment environment;
+    private final Servers servers;
     private final Routes routes;
     private final Writer writer;
     private final SendTurns turns;
     private final KeyRangeMap<RangeQueue> queues = new KeyRangeMap<>();
 
-    WriteQueues(Environment environment, Routes routes, Writer writer, SendTurns turns) {
-        this.environment = environment;
+    WriteQueues(Servers servers, Routes routes, Writer writer, SendTurns turns) {
+        this.servers = servers;
         this.routes = routes;
         this.writer = writer;
         this.turns = turns;
-        queues.put(KeyRange.ALL, new RangeQueue(KeyRange.ALL, OptionalLong.empty()));
+        queues.put(KeyRange.ALL, new RangeQueue(KeyRange.ALL));
     }
 
     void add(PendingWrite write) {
@@ -44,19 +41,11 @@ final class WriteQueues {
     private final class RangeQueue {
         private final KeyRange keys;
         private final Deque<PendingWrite> waiting = new ArrayDeque<>();
-        private final RequestWindow window = new RequestWindow();
-
-        /** A force can give two queues one tablet, which must not take what one has finished for finished in the other. */
-        private final long lane;
-
-        private final boolean inheritsLane;
+        private final RequestWindow window = new RequestWindow(writer);
         private boolean hasTurn;
 
-        RangeQueue(KeyRange keys, OptionalLong inheritedLane) {
+        RangeQueue(KeyRange keys) {
             this.keys = keys;
-            this.lane = inheritedLane.orElse(
-                    Hashing.xxh3_64().hashBytesToLong(keys.start().bytes()));
-            this.inheritsLane = inheritedLane.isPresent();
         }
 
         void add(PendingWrite write) {
@@ -107,9 +96,9 @@ final class WriteQueues {
             if (batch.isEmpty()) {
                 return;
             }
-            RequestWindow.Request request = window.open(writer.nextSequence(), batch, order, writer.fingerprint(batch));
+            RequestWindow.Request request = window.open(batch, order);
             Runnable stopTimer = turns.timeRequest();
-            new WriteDelivery(environment, routes, writer, lane, request, () -> {
+            new WriteDelivery(servers, routes, writer, request, () -> {
                         stopTimer.run();
                         window.finish(request);
                         sendSoon();
@@ -118,7 +107,7 @@ final class WriteQueues {
         }
 
         private void dropExpired() {
-            long nowNanos = environment.loop().nanoTime();
+            long nowNanos = servers.loop().nanoTime();
             while (!waiting.isEmpty() && waiting.element().deadlineNanos - nowNanos <= 0) {
                 Key key = waiting.element().write.key();
                 waiting.remove()
@@ -138,11 +127,11 @@ final class WriteQueues {
             return batch;
         }
 
-        /** Only a later request in the same lane rules out a late copy of one that was given up, so that lane is kept. */
         private void divide() {
-            OptionalLong kept = inheritsLane || window.hasLeftInDoubt() ? OptionalLong.of(lane) : OptionalLong.empty();
             for (KeyRange piece : routes.pieces(keys)) {
-                queues.put(piece, new RangeQueue(piece, kept));
+                var queue = new RangeQueue(piece);
+                queue.window.succeed(window);
+                queues.put(piece, queue);
             }
             waiting.forEach(WriteQueues.this::add);
         }

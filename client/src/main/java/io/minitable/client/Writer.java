@@ -5,13 +5,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.minitable.rpc.Environment;
 import java.util.List;
 
-/** Who a client is to the tablets: its id, its sequence of requests, and the latest time that it has seen. */
+/** What all of a client's requests share: one sequence, and the latest time that it has seen. */
 final class Writer {
     // Well inside the time for which tablets remember requests, so that a retry can always be judged.
     private static final long MAX_TIMESTAMP_AGE_NANOS = 10_000_000_000L;
 
     private final Environment environment;
-    private long id;
     private long lastSequence;
     private long seenTimestamp;
     private long seenAtNanos;
@@ -20,19 +19,9 @@ final class Writer {
         this.environment = environment;
     }
 
-    long id() {
-        while (id == 0) {
-            id = environment.random().nextLong();
-        }
-        return id;
-    }
-
-    /** Takes a new id for the requests to come, unless it has since it had this one. */
-    void abandon(long usedId) {
-        if (id == usedId) {
-            // A restored process repeats its random numbers too, but not at the same nanosecond.
-            id = environment.random().nextLong() ^ environment.loop().nanoTime();
-        }
+    /** An id for one window. A restored process repeats its random numbers, but not at the same nanosecond. */
+    long newId() {
+        return environment.random().nextLong() ^ environment.loop().nanoTime();
     }
 
     /** The time is in it because a restored client may well repeat the very mutations, after others have undone them. */

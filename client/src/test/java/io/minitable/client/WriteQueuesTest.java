@@ -239,25 +239,50 @@ class WriteQueuesTest {
 
     @Test
     void aLateCopyOfAWriteThatWasGivenUpIsStillRuledOutAfterSplits() {
-        CompletableFuture<WriteResult> givenUp = write("a7");
-        arrivals.get(0).answer.completeExceptionally(SqlState.OUTCOME_UNKNOWN.error("the leader changed"));
-        world.runFor(A_MOMENT);
-        answer(1, WriteResponse.newBuilder().setTooOldAt(2));
-        assertThat(MinitableException.from(givenUp.exceptionNow()).state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+        WriteRequest.GivenUp lateCopy = leaveInDoubt("a7");
         splitBehindAWrite('a', "a", "a3", 1);
         splitBehindAWrite(1, "a3", "a5", 2);
 
         var _ = write("a7");
 
-        WriteRequest lateCopy = arrivals.getFirst().request;
-        WriteRequest next = arrivals.getLast().request;
-        assertThat(next.getTabletId()).isEqualTo(2);
-        assertThat(next.getClientId()).isEqualTo(lateCopy.getClientId());
-        assertThat(next.getFinishedBelow()).isGreaterThan(lateCopy.getSequence());
+        assertThat(arrivals.getLast().request.getTabletId()).isEqualTo(2);
+        assertThat(arrivals.getLast().request.getGivenUpList()).containsExactly(lateCopy);
+    }
+
+    @Test
+    void aLateCopyOfAWriteThatWasGivenUpIsStillRuledOutUnderANewId() {
+        WriteRequest.GivenUp lateCopy = leaveInDoubt("a7");
+        var _ = write("a7");
+        answer(2, WriteResponse.newBuilder().setSequenceTaken(true));
+
+        assertThat(arrivals.get(3).request.getClientId()).isNotEqualTo(lateCopy.getClientId());
+        assertThat(arrivals.get(3).request.getGivenUpList()).containsExactly(lateCopy);
+    }
+
+    @Test
+    void queuesThatShareADoubtStillWriteUnderDifferentIds() {
+        var _ = leaveInDoubt("a7");
+        assertHalvesWriteUnderDifferentIds();
+    }
+
+    private WriteRequest.GivenUp leaveInDoubt(String key) {
+        CompletableFuture<WriteResult> givenUp = write(key);
+        arrivals.get(0).answer.completeExceptionally(SqlState.OUTCOME_UNKNOWN.error("the leader changed"));
+        world.runFor(A_MOMENT);
+        answer(1, WriteResponse.newBuilder().setTooOldAt(2));
+        assertThat(MinitableException.from(givenUp.exceptionNow()).state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+        return WriteRequest.GivenUp.newBuilder()
+                .setClientId(arrivals.getFirst().request.getClientId())
+                .setSequence(arrivals.getFirst().request.getSequence())
+                .build();
     }
 
     @Test
     void queuesThatAForceCouldGiveOneTabletWriteUnderDifferentIds() {
+        assertHalvesWriteUnderDifferentIds();
+    }
+
+    private void assertHalvesWriteUnderDifferentIds() {
         splitBehindAWrite('a', "a", "a5", 1);
         var _ = write("a1");
         long left = arrivals.getLast().request.getClientId();

@@ -5,7 +5,7 @@ import java.time.Duration;
 /** The pauses between the attempts of one operation: none at first, then doubling to a limit, up to a deadline. */
 public final class Backoff {
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(2).toNanos();
-    private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
 
     private final Loop loop;
     private final long deadlineNanos;
@@ -23,11 +23,16 @@ public final class Backoff {
 
     /** Schedules the next attempt, or returns false if it would start after the deadline. */
     public boolean retry(Runnable attempt) {
+        return retry(attempt, LONGEST_PAUSE);
+    }
+
+    public boolean retry(Runnable attempt, Duration longestPause) {
+        pauseNanos = Math.min(pauseNanos, longestPause.toNanos());
         if (deadlineNanos - loop.nanoTime() <= pauseNanos) {
             return false;
         }
         loop.schedule(Duration.ofNanos(pauseNanos), attempt);
-        pauseNanos = Math.clamp(pauseNanos * 2, FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+        pauseNanos = Math.max(pauseNanos * 2, FIRST_PAUSE_NANOS);
         return true;
     }
 }

@@ -29,7 +29,10 @@ final class RetryRecords {
     static final int MAX_REQUESTS_FOR_A_CLIENT = 16;
     static final long MAX_IDLE_MICROS = 10 * 60 * Micros.PER_SECOND;
 
-    /** The least recently used comes first. */
+    private static final Comparator<ClientRecord> BY_USE =
+            Comparator.comparingLong(ClientRecord::getUsedAt).thenComparingLong(ClientRecord::getClientId);
+
+    /** In the order {@link #BY_USE}, the same before and after a restart. */
     private final LinkedHashMap<Long, ClientRecord> clients = new LinkedHashMap<>();
 
     private final Set<Long> unsaved = new LinkedHashSet<>();
@@ -52,11 +55,7 @@ final class RetryRecords {
 
     /** Takes records that are saved already, in any order. */
     static RetryRecords of(List<ClientRecord> records, long horizon) {
-        return new RetryRecords(
-                records.stream()
-                        .sorted(Comparator.comparingLong(ClientRecord::getUsedAt))
-                        .toList(),
-                horizon);
+        return new RetryRecords(records.stream().sorted(BY_USE).toList(), horizon);
     }
 
     /** A copy for another tablet, none of which is saved yet. */
@@ -120,16 +119,49 @@ final class RetryRecords {
     }
 
     private ClientRecord client(WriteRequest write) {
-        return clients.getOrDefault(write.getClientId(), ClientRecord.getDefaultInstance());
+        return client(write.getClientId());
+    }
+
+    private ClientRecord client(long clientId) {
+        return clients.getOrDefault(clientId, ClientRecord.getDefaultInstance());
     }
 
     /**
-     * Remembers an attempt that applied something.
+     * Remembers an attempt that applied something, and rules out the requests that it says were given up.
      *
      * @param results one for each of its mutations
      * @param last the tablet's timestamp after it, which no other attempt shares
      */
     void remember(WriteRequest write, List<Long> results, long last) {
+        List<ClientRecord> changed = new ArrayList<>(1);
+        long firstSent = write.getFirstSentTimestamp();
+        for (WriteRequest.GivenUp givenUp : write.getGivenUpList()) {
+            ClientRecord record = client(givenUp.getClientId());
+            if (givenUp.getSequence() < record.getFinishedBelow()) {
+                continue;
+            }
+            // The request that was given up may bear any time that its client had seen.
+            long latestSeen = Overrun.carriedBy(write);
+            if (givenUp.getClientId() == write.getClientId()) {
+                firstSent = latestSeen;
+            } else {
+                changed.add(record.toBuilder()
+                        .setClientId(givenUp.getClientId())
+                        .setFinishedBelow(givenUp.getSequence() + 1)
+                        .setLatestFirstSent(Math.max(record.getLatestFirstSent(), latestSeen))
+                        .setUsedAt(last)
+                        .build());
+            }
+        }
+        changed.add(recordAfter(write, results, firstSent, last));
+        changed.sort(BY_USE);
+        for (ClientRecord record : changed) {
+            clients.putLast(record.getClientId(), record);
+            unsaved.add(record.getClientId());
+        }
+    }
+
+    private ClientRecord recordAfter(WriteRequest write, List<Long> results, long firstSent, long last) {
         ClientRecord old = client(write);
         long finishedBelow = Math.max(old.getFinishedBelow(), write.getFinishedBelow());
         List<Request> requests = new ArrayList<>();
@@ -143,16 +175,13 @@ final class RetryRecords {
         if (requests.size() > MAX_REQUESTS_FOR_A_CLIENT) {
             finishedBelow = Math.max(finishedBelow, requests.removeFirst().getSequence() + 1);
         }
-        clients.putLast(
-                write.getClientId(),
-                ClientRecord.newBuilder()
-                        .setClientId(write.getClientId())
-                        .setFinishedBelow(finishedBelow)
-                        .setLatestFirstSent(Math.max(old.getLatestFirstSent(), write.getFirstSentTimestamp()))
-                        .setUsedAt(last)
-                        .addAllRequests(requests)
-                        .build());
-        unsaved.add(write.getClientId());
+        return ClientRecord.newBuilder()
+                .setClientId(write.getClientId())
+                .setFinishedBelow(finishedBelow)
+                .setLatestFirstSent(Math.max(old.getLatestFirstSent(), firstSent))
+                .setUsedAt(last)
+                .addAllRequests(requests)
+                .build();
     }
 
     private Request encode(WriteRequest write, List<Long> results, long last) {

@@ -22,6 +22,7 @@ import io.minitable.protocol.Empty;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.tablet.Requests;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
@@ -188,6 +189,48 @@ class TabletTest {
         assertThat(driver.attempt(60, following(3, 2, 0, put(1, "given up"))))
                 .isInstanceOf(WriteResult.SequenceTaken.class);
         assertThat(driver.valueOf(1)).isEqualTo(value("fourth"));
+    }
+
+    @Test
+    void aRequestRulesOutTheOneThatItsClientGaveUpUnderAnotherIdOnBothSidesOfASplit() {
+        WriteRequest lateCopy = request(1, 5, put(1, "given up"), put(9, "given up"));
+        driver.write(10, afterGivingUp(lateCopy, request(2, 6, put(1, "later"), put(9, "later"))));
+        TabletDriver right = Objects.requireNonNull(driver.split(2, 5));
+
+        assertThat(driver.attempt(20, Requests.part(lateCopy, 1, driver.tablet.range())))
+                .isInstanceOf(WriteResult.SequenceTaken.class);
+        assertThat(right.attempt(20, Requests.part(lateCopy, 2, right.tablet.range())))
+                .isInstanceOf(WriteResult.SequenceTaken.class);
+        assertThat(driver.valueOf(1)).isEqualTo(value("later"));
+        assertThat(driver.write(30, request(1, 7, put(2, "still in its window"))))
+                .containsExactly(30L);
+    }
+
+    @Test
+    void aRequestThatWasGivenUpStaysRuledOutOnceItsClientIsForgotten() {
+        for (long laterId = 1; laterId <= 2; laterId++) {
+            long now = driver.tablet.last() + 100;
+            WriteRequest lateCopy = request(1, 5, put(1, "given up")).toBuilder()
+                    .setFirstSentTimestamp(now - 1)
+                    .build();
+            driver.write(
+                    now,
+                    afterGivingUp(lateCopy, request(laterId, 6, put(1, "later"))).toBuilder()
+                            .setFirstSentTimestamp(now - 2)
+                            .setAfterTimestamp(now - 1)
+                            .build());
+            driver.tick(now + RetryRecords.MAX_IDLE_MICROS + 1);
+
+            assertThat(driver.attempt(now, lateCopy)).isInstanceOf(WriteResult.TooOld.class);
+        }
+    }
+
+    private static WriteRequest afterGivingUp(WriteRequest earlier, WriteRequest later) {
+        return later.toBuilder()
+                .addGivenUp(WriteRequest.GivenUp.newBuilder()
+                        .setClientId(earlier.getClientId())
+                        .setSequence(earlier.getSequence()))
+                .build();
     }
 
     private static WriteRequest following(long sequence, long earlier, int position, Mutation mutation) {

@@ -1,0 +1,67 @@
+package io.minitable.client;
+
+import com.google.protobuf.MessageLite;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.Method;
+import io.minitable.rpc.NoAnswerException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One request at one server, until that answers. A server that is behind must not be given the same work again, or it
+ * would never catch up. So an answer is taken however late it is, and a second copy goes only on evidence that the first
+ * is not just waiting in line. On the loop only.
+ */
+final class OpenCall<R extends MessageLite> {
+    private final Loop loop;
+    private final Servers.Server server;
+    private final long patienceNanos;
+    private final CompletableFuture<R> answer = new CompletableFuture<>();
+    private int copies;
+
+    /** The last copy is lost or stuck if the server answers a call from this time. Each copy is given twice as long. */
+    private long overtakenByNanos;
+
+    OpenCall(Loop loop, Servers.Server server, Duration patience) {
+        this.loop = loop;
+        this.server = server;
+        this.patienceNanos = patience.toNanos();
+    }
+
+    /**
+     * Sends a copy if one is needed, and waits for the answer to any. Fails with a {@link NoAnswerException}, and stays
+     * open, once there is reason to ask another replica who leads.
+     */
+    <Q extends MessageLite> CompletableFuture<R> ask(Method<Q, R> method, Q request, Duration timeLeft) {
+        long timeoutNanos = Math.max(patienceNanos, timeLeft.toNanos());
+        // With no other call to judge the server by, a copy is that call.
+        if (!answer.isDone() && (copies == 0 || isOvertaken() || server.isUnaskedFor(patienceNanos))) {
+            overtakenByNanos = loop.nanoTime() + (patienceNanos << Math.min(copies++, 5)) / 2;
+            server.call(method, request, Duration.ofNanos(timeoutNanos))
+                    .whenComplete((response, failure) -> Futures.settle(answer, response, failure));
+        }
+        CompletableFuture<R> outcome = answer.copy();
+        watch(outcome);
+        return outcome;
+    }
+
+    boolean isAnswered() {
+        return answer.isDone();
+    }
+
+    private boolean isOvertaken() {
+        return server.hasServed(overtakenByNanos);
+    }
+
+    private void watch(CompletableFuture<R> outcome) {
+        Loop.Timer timer = loop.schedule(Duration.ofNanos(patienceNanos), () -> {
+            if (isOvertaken() || server.isSilentFor(patienceNanos)) {
+                outcome.completeExceptionally(new NoAnswerException(server.address, "timed out", true));
+            } else {
+                watch(outcome);
+            }
+        });
+        outcome.whenComplete((_, _) -> timer.cancel());
+    }
+}

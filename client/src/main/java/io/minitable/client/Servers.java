@@ -1,0 +1,79 @@
+package io.minitable.client;
+
+import com.google.protobuf.MessageLite;
+import io.minitable.core.MinitableException;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.Method;
+import io.minitable.rpc.NoAnswerException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls tablet servers, and learns from all their answers whether one is slow or has stopped. On the loop only. */
+final class Servers {
+    /** Those not called for longest are forgotten, which costs at most a needless copy of a request. */
+    private static final int MAX_SERVERS = 10_000;
+
+    private final Environment environment;
+    private final LinkedHashMap<String, Server> byAddress = new LinkedHashMap<>(16, 0.75f, true);
+
+    final class Server {
+        final String address;
+        private long lastSentNanos;
+        private long lastHeardNanos;
+
+        /** When the latest of the calls that it has answered was sent. */
+        private long servedUpToNanos;
+
+        private Server(String address) {
+            this.address = address;
+            lastSentNanos = loop().nanoTime();
+            lastHeardNanos = lastSentNanos;
+            servedUpToNanos = lastSentNanos;
+        }
+
+        <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+                Method<Q, R> method, Q request, Duration timeout) {
+            long sentNanos = loop().nanoTime();
+            lastSentNanos = sentNanos;
+            CompletableFuture<R> answer = environment.rpc().call(address, method, request, timeout);
+            answer.whenComplete((_, failure) -> {
+                if (failure == null || !(MinitableException.from(failure) instanceof NoAnswerException)) {
+                    lastHeardNanos = loop().nanoTime();
+                    servedUpToNanos += Math.max(0, sentNanos - servedUpToNanos);
+                }
+            });
+            return answer;
+        }
+
+        /** Whether it has answered a call that was sent at or after this time. */
+        boolean hasServed(long sentNanos) {
+            return servedUpToNanos - sentNanos >= 0;
+        }
+
+        boolean isSilentFor(long nanos) {
+            return loop().nanoTime() - lastHeardNanos >= nanos;
+        }
+
+        boolean isUnaskedFor(long nanos) {
+            return loop().nanoTime() - lastSentNanos >= nanos;
+        }
+    }
+
+    Servers(Environment environment) {
+        this.environment = environment;
+    }
+
+    Loop loop() {
+        return environment.loop();
+    }
+
+    Server at(String address) {
+        Server server = byAddress.computeIfAbsent(address, Server::new);
+        if (byAddress.size() > MAX_SERVERS) {
+            byAddress.pollFirstEntry();
+        }
+        return server;
+    }
+}
