@@ -18,5 +18,11 @@
       <artifactId>minitable-lab</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.jooq</groupId>
+      <artifactId>jooq-codegen</artifactId>
+      <version>3.21.10</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -49,6 +49,9 @@ class OtherClientsTest {
         assertThat(psql("\\d minitable.samples")).contains("watermark");
         assertThat(psql("\\di")).contains("psql_docs_pkey");
         assertThat(psql("\\l")).containsPattern("minitable +\\| minitable +\\| UTF8");
+        assertThat(psql("\\l+")).contains("pg_default");
+        assertThat(psql("\\dx")).contains("(0 rows)");
+        assertThat(psql("\\dconfig TimeZone")).containsPattern("TimeZone +\\| UTC");
         assertThat(psql("\\dn")).contains("public");
         assertThat(psql("\\du")).contains("Superuser");
     }

@@ -40,7 +40,7 @@ final class CatalogFunctions {
         define(
                 "regprocout",
                 "text",
-                "CASE WHEN $1::oid = " + ObjectNames.ARRAY_IN + " THEN 'array_in' ELSE '-' END",
+                "coalesce((SELECT p.proname::text FROM pg_catalog.pg_proc p WHERE p.oid = $1::oid), '-')",
                 "regproc");
         define("regclassin" + Routine.FOR_EACH_ROW + " to_regclass" + Routine.FOR_EACH_ROW, "regclass", """
         (SELECT min(c.oid) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
@@ -99,6 +99,19 @@ final class CatalogFunctions {
           WHEN abs($1) < 10736893952 THEN (($1 + 524288) / 1048576)::text || ' MB'
           WHEN abs($1) < 10994579406848 THEN (($1 + 536870912) / 1073741824)::text || ' GB'
           ELSE (($1 + 549755813888) / 1099511627776)::text || ' TB' END""", "int8");
+        define("pg_has_role", "bool", hasRole("current_user", "$1"), "name text");
+        define("pg_has_role", "bool", hasRole("$1", "$2"), "name name text");
+        define("pg_has_role", "bool", hasRole("current_user", "pg_get_userbyid($1)"), "oid text");
+        define(
+                "current_setting" + Routine.FOR_EACH_ROW,
+                "text",
+                "(SELECT s.setting FROM pg_catalog.pg_settings s WHERE lower(s.name) = lower($1))",
+                "text");
+        defineTypeMeasures();
+        BY_NAME.put(
+                "pg_available_extensions",
+                List.of(new Routine.ComputedRows(
+                        List.of(), Plan.textFields("name", "default_version", "comment"), arguments -> List.of())));
         BY_NAME.put(
                 "pg_get_keywords",
                 List.of(new Routine.ComputedRows(
@@ -111,6 +124,32 @@ final class CatalogFunctions {
 
     static List<Routine> named(String name) {
         return BY_NAME.getOrDefault(name, List.of());
+    }
+
+    /** The helpers of information_schema, which take a type's OID and its modifier. */
+    private static void defineTypeMeasures() {
+        String length = "CASE WHEN $1 IN (1042, 1043) AND $2 <> -1 THEN $2 - 4 END";
+        Map.of(
+                        "_pg_char_max_length",
+                        length,
+                        "_pg_char_octet_length",
+                        "CASE WHEN $1 IN (25, 1042, 1043) THEN coalesce(4 * " + length + ", 1073741824) END",
+                        "_pg_numeric_precision",
+                        """
+        CASE $1::int8 WHEN 21 THEN 16 WHEN 23 THEN 32 WHEN 20 THEN 64 WHEN 700 THEN 24 WHEN 701 THEN 53
+          WHEN 1700 THEN (nullif($2, -1) - 4) / 65536 END""",
+                        "_pg_numeric_precision_radix",
+                        "CASE WHEN $1 IN (20, 21, 23, 700, 701) THEN 2 WHEN $1 = 1700 THEN 10 END",
+                        "_pg_numeric_scale",
+                        "CASE WHEN $1 IN (20, 21, 23) THEN 0 WHEN $1 = 1700 THEN (nullif($2, -1) - 4) % 65536 END",
+                        "_pg_datetime_precision",
+                        "CASE WHEN $1 = 1082 THEN 0 WHEN $1 IN (1083, 1114, 1184, 1186) THEN 6 END")
+                .forEach((name, body) -> define(name, "int4", body, "oid int4"));
+    }
+
+    /** An admin has every role, and any other user only their own and that of their kind. */
+    private static String hasRole(String user, String role) {
+        return role + " IN (" + user + ", " + kindOf(user) + "::name) OR " + kindOf(user) + " = 'admin'";
     }
 
     private static String kindOf(String user) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The standard's description of schemas, tables, columns and keys. */
 final class InformationSchema {
+    private static final int MAX_TEXT_BYTES = 1 << 30;
+    private static final int MAX_CHARACTER_BYTES = 4;
     private static final String CONSTRAINT = """
       constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name,
       table_name name,""";
@@ -27,7 +29,10 @@ final class InformationSchema {
                             schema -> row(view.session().database(), schema.sqlName()))),
             table(
                     "tables",
-                    "table_catalog name, table_schema name, table_name name, table_type varchar, is_insertable_into varchar",
+                    """
+          table_catalog name, table_schema name, table_name name, table_type varchar, is_insertable_into varchar,
+          is_typed varchar=NO, self_referencing_column_name name, reference_generation varchar,
+          user_defined_type_catalog name, user_defined_type_schema name, user_defined_type_name name, commit_action varchar""",
                     view -> Rows.map(
                             view.listed(),
                             each -> row(
@@ -38,7 +43,10 @@ final class InformationSchema {
                                     yesOrNo(each.isStored())))),
             table(
                     "views",
-                    "table_catalog name, table_schema name, table_name name, view_definition varchar",
+                    """
+          table_catalog name, table_schema name, table_name name, view_definition varchar, check_option varchar=NONE,
+          is_updatable varchar=NO, is_insertable_into varchar=NO, is_trigger_updatable varchar=NO,
+          is_trigger_deletable varchar=NO, is_trigger_insertable_into varchar=NO""",
                     view -> Rows.map(
                             view.listed().stream()
                                     .filter(each -> !each.isStored())
@@ -50,8 +58,14 @@ final class InformationSchema {
           table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4,
           column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4,
           numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
-          udt_name name, udt_schema name=pg_catalog, collation_name name, is_identity varchar=NO,
-          is_generated varchar=NEVER, generation_expression varchar""",
+          udt_name name, udt_catalog name, character_octet_length int4, dtd_identifier name, is_updatable varchar,
+          udt_schema name=pg_catalog, interval_type varchar, interval_precision int4, character_set_catalog name,
+          character_set_schema name, character_set_name name, collation_catalog name, collation_schema name,
+          collation_name name, domain_catalog name, domain_schema name, domain_name name, scope_catalog name,
+          scope_schema name, scope_name name, maximum_cardinality int4, is_self_referencing varchar=NO,
+          is_identity varchar=NO, identity_generation varchar, identity_start varchar, identity_increment varchar,
+          identity_maximum varchar, identity_minimum varchar, identity_cycle varchar=NO, is_generated varchar=NEVER,
+          generation_expression varchar""",
                     view -> SessionView.rowsFor(
                             view.listed(),
                             (each, rows) ->
@@ -59,7 +73,7 @@ final class InformationSchema {
             table(
                     "table_constraints",
                     CONSTRAINT
-                            + "constraint_type varchar=PRIMARY KEY, is_deferrable varchar=NO, initially_deferred varchar=NO",
+                            + "constraint_type varchar=PRIMARY KEY, is_deferrable varchar=NO, initially_deferred varchar=NO, enforced varchar=YES",
                     view -> Rows.map(view.stored(), each -> constraint(view, each))),
             table(
                     "key_column_usage",
@@ -69,9 +83,12 @@ final class InformationSchema {
                     "constraint_column_usage",
                     CONSTRAINT + "column_name name, ordinal_position int4",
                     InformationSchema::keyColumns),
-            table("referential_constraints", """
-          constraint_catalog name, constraint_schema name, constraint_name name, unique_constraint_catalog name,
-          unique_constraint_schema name, unique_constraint_name name, update_rule varchar, delete_rule varchar""", view -> List.of()));
+            table(
+                    "character_sets",
+                    """
+          default_collate_catalog name, character_set_catalog name, character_set_schema name, character_set_name name=UTF8,
+          character_repertoire name=UCS, form_of_use name=UTF8, default_collate_schema name, default_collate_name name""",
+                    view -> List.<@Nullable Object[]>of(row(view.session().database()))));
 
     private InformationSchema() {}
 
@@ -109,7 +126,19 @@ final class InformationSchema {
                 number.get(1),
                 number.get(2),
                 timeDigits,
-                type.catalogName());
+                type.catalogName(),
+                view.session().database(),
+                octetLength(column),
+                Short.toString(column.number()),
+                yesOrNo(table.isStored()));
+    }
+
+    private static @Nullable Integer octetLength(Listed.Attribute column) {
+        return switch (column.type()) {
+            case TEXT, VARCHAR, BPCHAR ->
+                column.modifier() < 0 ? MAX_TEXT_BYTES : MAX_CHARACTER_BYTES * (column.modifier() - Integer.BYTES);
+            default -> null;
+        };
     }
 
     private static List<@Nullable Object[]> keyColumns(SessionView view) {

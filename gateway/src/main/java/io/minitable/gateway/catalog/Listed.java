@@ -2,6 +2,7 @@ package io.minitable.gateway.catalog;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.gateway.statement.TableOids;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.parse.Keywords;
 import io.minitable.sql.tree.Table;
@@ -21,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Listed(long oid, Schema schema, String name, List<Attribute> attributes, List<Integer> key) {
     private static final long FIRST_SYSTEM_OID = 12_000;
-    private static final long FIRST_USER_OID = 16_384;
-
-    /** One each for the table, its index and its constraint. */
-    private static final long OIDS_PER_TABLE = 3;
 
     /**
      * One column.
@@ -66,7 +63,6 @@ record Listed(long oid, Schema schema, String name, List<Attribute> attributes, 
     }
 
     private static Listed of(Catalog.Table table) {
-        long ordinal = table.descriptor().getOrdinal();
         List<Attribute> attributes = new ArrayList<>();
         for (Column column : table.schema().columns()) {
             attributes.add(new Attribute(
@@ -78,7 +74,7 @@ record Listed(long oid, Schema schema, String name, List<Attribute> attributes, 
                     defaultSql(column)));
         }
         return new Listed(
-                FIRST_USER_OID + OIDS_PER_TABLE * (ordinal == 0 ? table.id() : ordinal),
+                TableOids.of(table),
                 Schema.PUBLIC,
                 table.name(),
                 attributes,

@@ -13,9 +13,6 @@ import java.util.function.Function;
 
 /** The functions that turn the name of a table, type or schema into its OID, as casts to {@code regclass} do. */
 final class ObjectNames {
-    /** pgjdbc knows an array type by this input function. */
-    static final long ARRAY_IN = 750;
-
     private ObjectNames() {}
 
     static List<Routine> named(String name, SessionView view) {
@@ -77,6 +74,6 @@ final class ObjectNames {
     }
 
     private static Optional<Long> function(String text) {
-        return Parser.parseName(text).name().equals("array_in") ? Optional.of(ARRAY_IN) : Optional.empty();
+        return PgTypes.function(Parser.parseName(text).name());
     }
 }

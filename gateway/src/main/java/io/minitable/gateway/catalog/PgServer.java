@@ -5,31 +5,34 @@ import static io.minitable.gateway.statement.Rows.row;
 
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.KnownSettings;
+import io.minitable.gateway.settings.Setting;
 import io.minitable.gateway.settings.StartupSettings;
 import io.minitable.gateway.statement.OpenSessions.OpenSession;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.value.PgType;
+import io.minitable.sql.value.Interval;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The part of pg_catalog that describes types, schemas, databases, users, sessions and settings. */
+/** The part of pg_catalog that describes schemas, databases, users, sessions, settings and time zones. */
 final class PgServer {
     private static final long FIRST_DATABASE_OID = 5;
     private static final long BUILT_IN_USER_OID = 10;
     private static final long FIRST_USER_OID = 1L << 31;
+    private static final DateTimeFormatter ZONE_ABBREVIATION = DateTimeFormatter.ofPattern("z", Locale.US);
 
     static final List<SystemTable> TABLES = List.of(
-            table("pg_type", """
-          oid oid, typname name, typlen int2, typcategory char, typelem oid, typarray oid, typinput regproc,
-          typsqlname text, typdelim char, typnamespace oid=11, typowner oid=10, typbyval bool=f, typtype char=b, typispreferred bool=f,
-          typisdefined bool=t, typrelid oid=0, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
-          typndims int4=0, typcollation oid=0, typstorage char=p, typdefault text, typacl _text""", view -> Rows.map(List.of(PgType.values()), PgServer::type)),
             table(
                     "pg_namespace",
                     "oid oid, nspname name, nspowner oid=10, nspacl _text",
@@ -60,13 +63,25 @@ final class PgServer {
                     "pid int4, datname name, usename name, application_name text, backend_start timestamptz, state text",
                     view -> Rows.map(view.services().sessions().all(), session -> activity(session, view.session()))),
             table(
+                    "pg_timezone_names",
+                    "name text, abbrev text, utc_offset interval, is_dst bool",
+                    view -> Rows.map(
+                            new TreeSet<>(ZoneId.getAvailableZoneIds()),
+                            name -> zone(name, view.session().transaction().start()))),
+            table(
                     "pg_settings",
-                    "name text, setting text, unit text, category text, short_desc text, context text=user, vartype text=string",
+                    """
+          name text, setting text, boot_val text, source text, unit text, category text, short_desc text,
+          context text=user, vartype text=string""",
                     view -> Rows.map(
                             KnownSettings.all(),
-                            known -> row(known.name(), view.session().settings().get(known.name())))));
+                            known -> setting(known, view.session().settings().get(known.name())))));
 
     private PgServer() {}
+
+    private static @Nullable Object[] setting(Setting known, String value) {
+        return row(known.name(), value, known.fallback(), value.equals(known.fallback()) ? "default" : "session");
+    }
 
     private static @Nullable Object[] activity(OpenSession session, SessionState asker) {
         SessionState state = session.state();
@@ -84,28 +99,13 @@ final class PgServer {
                 !session.isControlledBy(asker) ? null : session.work().isRunning() ? "active" : doing);
     }
 
-    private static @Nullable Object[] type(PgType type) {
+    private static @Nullable Object[] zone(String name, Instant now) {
+        ZonedDateTime there = now.atZone(ZoneId.of(name));
         return row(
-                (long) type.oid(),
-                type.catalogName(),
-                (short) type.lengthBytes(),
-                category(type),
-                type.isArray() ? (long) type.element().oid() : 0,
-                type.hasArray() ? (long) type.array().oid() : 0,
-                type.isArray() && !type.isVector() ? ObjectNames.ARRAY_IN : 0,
-                type.sqlName(),
-                ",");
-    }
-
-    private static String category(PgType type) {
-        return switch (type) {
-            case BOOL -> "B";
-            case INT2, INT4, INT8, FLOAT4, FLOAT8, NUMERIC, OID, REGPROC, REGCLASS, REGTYPE, REGNAMESPACE -> "N";
-            case TEXT, VARCHAR, BPCHAR, NAME -> "S";
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
-            case INTERVAL -> "T";
-            default -> type.isArray() ? "A" : "U";
-        };
+                name,
+                ZONE_ABBREVIATION.format(there),
+                new Interval(0, 0, TimeUnit.SECONDS.toMicros(there.getOffset().getTotalSeconds())),
+                there.getZone().getRules().isDaylightSavings(now));
     }
 
     /** Each rate of a sample is listed as a database, so that a tool can offer it. */

@@ -8,6 +8,8 @@ import io.minitable.gateway.statement.Signals;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.type.SqlType;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +45,12 @@ final class SessionFunctions {
             case "pg_backend_pid" -> constant(SqlType.INTEGER, session.processId());
             case Signals.CANCEL, Signals.TERMINATE ->
                 throw Errors.unsupported(name + " here", "Make it the first column of the result, with one argument.");
+            case "inet_server_addr" -> host(session.connection().serverAddress());
+            case "inet_client_addr" -> host(session.connection().clientAddress());
+            case "inet_server_port" ->
+                constant(SqlType.INTEGER, session.connection().serverAddress().getPort());
+            case "inet_client_port" ->
+                constant(SqlType.INTEGER, session.connection().clientAddress().getPort());
             case "pg_is_in_recovery" -> constant(SqlType.BOOLEAN, false);
             case "pg_my_temp_schema" -> constant(SqlType.OID, 0L);
             case "pg_client_encoding" -> constant(SqlType.NAME, settings.get("client_encoding"));
@@ -70,6 +78,11 @@ final class SessionFunctions {
 
     private static List<Routine> constant(SqlType type, @Nullable Object value) {
         return List.of(new Routine.Computed(List.of(), type, arguments -> value));
+    }
+
+    /** It is text, since there is no type {@code inet}. */
+    private static List<Routine> host(InetSocketAddress address) {
+        return constant(SqlType.TEXT, NetUtil.toAddressString(address.getAddress()));
     }
 
     private static @Nullable String setting(SessionSettings settings, List<@Nullable Object> arguments) {

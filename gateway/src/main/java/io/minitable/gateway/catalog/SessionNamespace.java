@@ -56,7 +56,8 @@ public final class SessionNamespace implements Namespace {
         if (Schema.MINITABLE.sqlName().equals(name.schema())) {
             return ClusterTables.routines(name.name(), view);
         }
-        if (!view.schemasFor(name).contains(Schema.PG_CATALOG)) {
+        Schema home = name.name().startsWith("_pg_") ? Schema.INFORMATION_SCHEMA : Schema.PG_CATALOG;
+        if (!view.schemasFor(name).contains(home)) {
             return List.of();
         }
         return Stream.of(

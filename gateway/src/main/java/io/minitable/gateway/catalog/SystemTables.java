@@ -10,8 +10,9 @@ import java.util.stream.Stream;
 final class SystemTables {
     static final List<SystemTable> ALL = Stream.of(
                     PgRelations.TABLES,
+                    PgTypes.TABLES,
                     PgServer.TABLES,
-                    PgAbsent.TABLES,
+                    AbsentTables.TABLES,
                     InformationSchema.TABLES,
                     ClusterTables.TABLES)
             .flatMap(List::stream)

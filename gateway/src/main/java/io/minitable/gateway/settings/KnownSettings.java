@@ -92,6 +92,7 @@ public final class KnownSettings {
             Setting.fixed("server_version_num", "150000"),
             Setting.fixed("max_identifier_length", "63"),
             Setting.fixed("max_index_keys", "32"),
+            Setting.fixed("block_size", "8192"),
             Setting.fixed("lc_collate", "C.UTF-8"),
             Setting.fixed("lc_ctype", "C.UTF-8"),
             // Tools set the rest out of habit. No value of theirs could change an answer here.

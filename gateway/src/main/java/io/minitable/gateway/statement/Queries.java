@@ -22,7 +22,7 @@ public final class Queries {
         BoundQuery bound = Binder.bindQuery(query, context.namespace(), parameters);
         return new Plan(
                 bound.parameterTypes(),
-                Plan.fields(bound.relation().columns()),
+                ResultColumns.of(bound.relation(), context.services().cluster().catalog()),
                 () -> new Result(context.query(bound), count -> "SELECT " + count));
     }
 

@@ -4,6 +4,7 @@ import io.minitable.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -40,6 +41,14 @@ public final class Connection {
 
     public Output output() {
         return output;
+    }
+
+    public InetSocketAddress serverAddress() {
+        return (InetSocketAddress) channel.localAddress();
+    }
+
+    public InetSocketAddress clientAddress() {
+        return (InetSocketAddress) channel.remoteAddress();
     }
 
     public boolean isEncrypted() {

@@ -11,6 +11,7 @@ import io.minitable.sql.value.PgType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Objects;
 
 /** Writes the server's messages, and gathers them into few packets. For one thread at a time. */
 public final class Output {
@@ -107,13 +108,19 @@ public final class Output {
         for (int i = 0; i < columns.size(); i++) {
             SqlType type = columns.get(i).type();
             string(columns.get(i).name());
-            buffer.writeInt(0).writeShort(0); // No column is traced back to a table.
+            Table.Origin origin = Objects.requireNonNullElseGet(columns.get(i).origin(), () -> computed(type));
+            buffer.writeInt((int) origin.tableOid()).writeShort(origin.columnNumber());
             buffer.writeInt(type.kind().oid())
                     .writeShort(type.kind().lengthBytes())
-                    .writeInt(type.isFixedNumeric() ? PgType.numericModifier(type.precision(), type.scale()) : -1);
+                    .writeInt(origin.typeModifier());
             buffer.writeShort(formats.isBinary(i) ? 1 : 0);
         }
         end();
+    }
+
+    private static Table.Origin computed(SqlType type) {
+        return new Table.Origin(
+                0, 0, type.isFixedNumeric() ? PgType.numericModifier(type.precision(), type.scale()) : -1);
     }
 
     public void dataRow(byte[][] values) {

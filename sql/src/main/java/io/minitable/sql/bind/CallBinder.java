@@ -74,6 +74,13 @@ final class CallBinder {
                     : Failures.wrongKind(call.name() + " is not an aggregate or window function");
         }
         String name = call.name().name();
+        if (name.matches("_pg_truetyp(id|mod)")
+                && call.arguments().size() == 2
+                && call.arguments().getFirst() instanceof Star(String attributes)
+                && attributes != null) {
+            // These look through a column's domain to its type, and there are no domains.
+            return expressions.bind(Expression.ColumnName.of(attributes, name.replace("_pg_true", "att")));
+        }
         List<Scalar> arguments =
                 name.equals("make_interval") ? expressions.bindAll(intervalParts(call.arguments())) : arguments(call);
         if (Scalars.VOLATILE.contains(name)) {

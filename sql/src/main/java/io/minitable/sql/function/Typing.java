@@ -14,6 +14,7 @@ import io.minitable.sql.type.Coercions.Context;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
+import io.minitable.sql.value.TextValues;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
@@ -205,6 +206,10 @@ public final class Typing {
             return new Scalar.Parameter(parameter.number(), type);
         } else if (type.kind().isObjectName() && (from == PgType.UNKNOWN || Coercions.isString(from))) {
             return session.callRoutine(type.kind().catalogName() + "in", convert(value, SqlType.TEXT));
+        } else if (type.kind().isArray()
+                && type.kind().element().isObjectName()
+                && value instanceof Constant(String text, SqlType _)) {
+            return objectNames(text, type);
         } else if (from.isObjectName() && Coercions.isString(type.kind())) {
             return convert(session.callRoutine(from.catalogName() + "out", value), type);
         }
@@ -215,6 +220,17 @@ public final class Typing {
                 ? Folding.cast(constant, type, keepDigits, ((InstantSource) session::now).withZone(zone()))
                 : Optional.empty();
         return folded.isPresent() ? folded.get() : computed(value, type);
+    }
+
+    private Scalar objectNames(String arrayText, SqlType type) {
+        List<?> names = (List<?>) TextValues.parse(PgType.TEXT_ARRAY, arrayText, zone());
+        return names.isEmpty()
+                ? new Constant(names, type)
+                : call(
+                        "array",
+                        names.stream()
+                                .map(name -> convert(new Constant(name, SqlType.TEXT), type.element()))
+                                .toList());
     }
 
     private Scalar computed(Scalar value, SqlType type) {

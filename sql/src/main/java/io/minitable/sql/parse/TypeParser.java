@@ -4,17 +4,28 @@ import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.TypeName;
 import java.util.List;
+import java.util.Map;
 
 /** Parses the names of types, and maps the standard's spellings to the catalog's. */
 final class TypeParser {
     private static final int MAX_REAL_BITS = 24;
+
+    /** The types of information_schema, as the types on which they are based. */
+    private static final Map<String, String> DOMAINS = Map.of(
+            "cardinal_number", "int4",
+            "character_data", "varchar",
+            "sql_identifier", "name",
+            "time_stamp", "timestamptz",
+            "yes_or_no", "varchar");
 
     private TypeParser() {}
 
     static TypeName parse(Tokens tokens) {
         boolean quoted = tokens.at(Kind.QUOTED_NAME);
         List<String> parts = tokens.dottedAfter(tokens.identifier());
-        String name = parts.getLast();
+        String name = parts.getFirst().equals("information_schema")
+                ? DOMAINS.getOrDefault(parts.getLast(), parts.getLast())
+                : parts.getLast();
         boolean varying = tokens.accept("varying");
         if (name.equals("double")) {
             tokens.expect("precision");

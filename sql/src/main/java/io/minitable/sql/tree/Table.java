@@ -13,7 +13,15 @@ public sealed interface Table {
 
     List<Field> columns();
 
-    record Field(String name, SqlType type) {}
+    /** A column. It has an origin only in a result, where it repeats a stored column. */
+    record Field(String name, SqlType type, @Nullable Origin origin) {
+        public Field(String name, SqlType type) {
+            this(name, type, null);
+        }
+    }
+
+    /** A stored column, as {@code pg_attribute} lists it. */
+    record Origin(long tableOid, int columnNumber, int typeModifier) {}
 
     /** A user's table. Its columns are the schema's, in order, and then the hidden commit timestamp. */
     record Stored(String name, long id, TableSchema schema) implements Table {
