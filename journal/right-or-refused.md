@@ -57,6 +57,24 @@ correlated subqueries, where faults were expected, had none. These were silently
 Refusing every array of mixed scales was the other choice for trailing zeros. It would refuse `array_agg(coalesce(amount, 0))`,
 whose numbers are right, so only their text is refused. A notice for every rounded `avg(bytes / 1024.0)` was rejected as noise.
 
+## The last close calls
+
+**Rounding a float that stands for a numeric.** `floor(sum(qty / 3.0))` of three thirds is 0 in PostgreSQL, and was 1.
+
+| option | why not, or why |
+| --- | --- |
+| Fail near a boundary | `round(sum(cents / 100.0), 1)` lies on a half in a tenth of its groups, and `floor(log(x))` on every power of ten. Kept only for what has no recipe. |
+| Fail, and run the query again exactly | Those queries would always run twice. |
+| **Give these a recipe, but only where they are rounded or compared** | A sum is three decimal sums, of the whole digits and of two runs of 26 after the point. Logarithms and powers use a library and PostgreSQL's guess of the scale, near a boundary only. Showing or sorting them stays cheap, with its notice. |
+
+**Subqueries that no row reaches.** Their reads ran first, and failed the query. Planning them lazily would bring their rows to the
+gateway. Now nothing changes until a value fails: then each uncorrelated subquery is tried alone, and replaced by its error.
+
+**A listing that met a wide numeric after its first page** failed, as DuckDB would give the rows in another order. But a gateway
+hands out no row before a shard has finished, so the shard just starts again and says so.
+
+DuckDB moves `+ 1` to the constant side of a comparison, and so missed an overflow. Such operands are now hidden from its optimizer.
+
 ## Import
 
 The rule is that a file's own types win over options, and that a well-formed row which probably means something else stops the

@@ -53,3 +53,6 @@ select count(*) from sales where qty / 3.0 * 3 in (select seats from terms)
 select id from mixed where round(n, s) > 1 order by id
 select coalesce(coalesce(discount, 0), round(qty::numeric, 1))::text, coalesce(coalesce(discount, 0), qty), coalesce(discount, 0)::numeric(12,4) from sales order by id limit 50
 select generate_series(0, 3.50, 1), generate_series(0.25, 100, 30)
+-- Logarithms and powers, on and near a boundary.
+select id, ln(abs(w) + 2)::text, log(abs(n) + 0.5)::text, log(3, abs(n) + 1)::text, ln(1 + id / 10000.0)::text, exp(id / 7.0 - 5)::text, (1.05 ^ id)::text, power(abs(n) + 0.1, 0.5)::text, power(-0.5, id % 9 - 4)::text, power(0.0, id % 3)::text from mixed order by 1
+select id, round(ln(abs(w) + 2), 20), (2::numeric ^ (id % 63) + 1)::bigint, round(power(id + 0.05, 2), 3), floor(log(10::numeric ^ (id % 16) - id % 2 * 0.5)), ceil(exp(ln(id + 1.0))), exp(ln(id + 1.0)) < id + 1 from mixed order by 1

@@ -100,3 +100,12 @@ select ('1e' || id)::real from mixed
 select nth_value(id, 0) over (order by id) from mixed
 select ('-' || u)::uuid from mixed
 select count(*) over (order by s range 1.5 preceding) from mixed
+select count(*) from mixed where id + 2147483640 > 2147483642
+select count(*) from mixed where id * 1000000000 = 2000000000
+select count(*) from mixed where -2147483640 - id in (-2147483642, -2147483643)
+select count(*) from docs where (bytes + 3000000000)::int = 5
+select count(*) from docs where bytes::smallint > 5
+select code, case when code = 'en' then (select sum(1 / (id - id)) from mixed) end from langs
+select 'a' || (select max(t::int) from mixed) from langs
+select count(*) from langs where code = 'en' and length(name) > (select max(1 / (id - id)) from mixed)
+select sum(1 / (id - id)), (select count(*) from langs) from mixed

@@ -315,3 +315,15 @@ select x::text from (select 1 x except select n from mixed) y
 -- Computed text that is cast, and frames that measure.
 select id, ('2024-01-01 10:00+' || 10 + id % 5 || '30 ')::timestamptz, (' 2024-01-01T10:00:00+0' || id % 5 || e'\n')::timestamptz, ('{' || u || '}')::uuid, replace(u::text, '-', '')::uuid from mixed order by id
 select id, count(*) over (order by r range between 0.1 preceding and current row), count(*) over (order by ts::time range '1 day' preceding), count(*) over (order by ts::time desc range between '25 hours' preceding and '3 hours' following) from mixed order by id
+-- Subqueries that would fail, and that no row reaches.
+select code, case when code = 'zz' then (select sum(1 / (id - 3)) from mixed) else 0 end, coalesce(name, code, (select max(t::int)::text from mixed)) from langs order by 1
+select (select sum(1 / (id - id)) from mixed), (select code from langs), exists (select from mixed where 1 / (id - id) > 0) from vacant
+select count(*) from langs where code = 'zz' and length(name) > (select max(1 / (id - id)) from mixed)
+select count(*) from docs where bytes < -5 and status in (select 1 / (id - id) from mixed)
+select code, code <> 'zz' or length(name) > (select max(1 / (id - id)) from mixed) from langs order by 1
+select l.code, case when l.code = 'zz' then (select max(t::int) from mixed m where m.v = l.code and 1 / (m.id - m.id) > 0) end from langs l order by 1
+select label, (select 1 / count(*) from vacant) from vacant
+select count(*), sum(case when status < 0 then (select sum(1 / (id - id)) from mixed) else 1 end) from docs
+-- The least integers modulo -1.
+select id, (id - id - 9223372036854775807 - 1) % -1, (id - id - 2147483647 - 1) % (id - id - 1), b % nullif(s, 0) from mixed order by 1
+select count(*) from mixed where (id - id - 9223372036854775807 - 1) % (id - id - 1) = 0

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 
@@ -250,13 +249,47 @@ class SameAsPostgresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"round(ln(abs(w) + 2), 20)", "round(sum(b / 3.0), 2)", "(2::numeric ^ (id % 63) + 1)::bigint"})
-    void aNumericInFloatingPointIsNotRoundedToDigitsThatItLacks(String value) throws SQLException {
-        assertThat(ask(Reading.SOURCE, List.of("select " + value + " from mixed group by id")))
+    @CsvSource(delimiter = ';', textBlock = """
+            round(stddev_pop(id / 3.0), 20);       has only 15 digits
+            round(sum(distinct id / 6.0));         too near a boundary
+            floor(sum(distinct id / 6.0) * 2);     too near a boundary
+            sum(distinct id / 6.0) >= 0.5;         too near a boundary
+            """)
+    void aNumericInFloatingPointIsNotRoundedByDigitsThatItLacks(String value, String error) throws SQLException {
+        assertThat(ask(Reading.SOURCE, List.of("select " + value + " from mixed where id in (1, 2)")))
                 .singleElement()
                 .satisfies(outcome ->
-                        assertThat(outcome.actual.error().getMessage()).contains("has only 15 digits"));
+                        assertThat(outcome.actual.error().getMessage()).contains(error));
+    }
+
+    /** On samples these would be estimates, which have no certain digits. */
+    @ParameterizedTest
+    @EnumSource(names = {"SOURCE", "TABLESAMPLE"})
+    void aggregatesOfQuotientsAreRoundedAndComparedByAllTheirDigits(Reading reading) throws SQLException {
+        assertSameText(
+                reading,
+                List.of(
+                        "select id, round(sum(b / 3.0), 2) from mixed group by id order by 1",
+                        "select account_id, round(sum(qty / 6.0)), floor(sum(qty / 3.0)), sum(qty / 3.0) >= sum(qty) / 3, (avg(qty / 3.0) * 1.5)::int, sum(-price / 7)::text, ceil(max(qty / 3.0) * 3) from sales group by 1 order by 1",
+                        "select id, trunc(sum(1 / 3.0) over (order by id)), round(avg(n / 7) filter (where ok) over (), 19) from mixed order by 1"));
+    }
+
+    /** The executor holds 18 digits, so the last row sends the query to DuckDB after some pages have gone out. */
+    @Test
+    void aLongListingGoesOnWhenItMeetsWhatTheExecutorCannotCompute() throws SQLException {
+        List<String> load = List.of(
+                "create table lengthy (id integer primary key, amount numeric(16,0), filler text)",
+                "insert into lengthy select i, case when i = 9000 then 1e15 else i end, repeat(md5(i::text), 20) from generate_series(1, 9000) i");
+        try (Connection reference = postgres.connect();
+                Connection minitable = cluster.connect()) {
+            execute(reference, load);
+            execute(minitable, load);
+        }
+        cluster.createSamples("lengthy", "100%");
+
+        assertThat(ask(Reading.WHOLE_SAMPLE, List.of("select id, amount * amount, filler from lengthy"))
+                        .flatMap(outcome -> outcome.difference().stream()))
+                .isEmpty();
     }
 
     @Test

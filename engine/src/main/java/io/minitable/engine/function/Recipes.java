@@ -55,7 +55,7 @@ public final class Recipes {
         }
     }
 
-    private static MinitableException tooManyDigits() {
+    static MinitableException tooManyDigits() {
         return SqlState.NUMERIC_OUT_OF_RANGE.error(
                 "a numeric has more than " + MAX_DIGITS + " digits on one side of its point");
     }
@@ -66,10 +66,12 @@ public final class Recipes {
             case "abs" -> stack.pop().abs();
             case "sign" -> BigDecimal.valueOf(stack.pop().signum());
             case "sqrt" -> Arithmetic.root(stack.pop());
+            case "ln" -> Logarithms.ln(stack.pop());
+            case "exp" -> Logarithms.exp(stack.pop());
             case "floor" -> Arithmetic.cut(stack.pop(), 0, RoundingMode.FLOOR);
             case "ceil" -> Arithmetic.cut(stack.pop(), 0, RoundingMode.CEILING);
             case "trim_scale" -> stack.pop().stripTrailingZeros();
-            case "+", "-", "*", "/", "%", "round", "trunc", "fit" -> {
+            case "+", "-", "*", "/", "%", "round", "trunc", "fit", "within", "log", "power" -> {
                 BigDecimal last = stack.pop();
                 yield binary(word, stack.pop(), last);
             }
@@ -89,8 +91,19 @@ public final class Recipes {
             case "%" -> Arithmetic.remainder(first, last);
             case "round" -> Arithmetic.cut(first, last.intValue(), RoundingMode.HALF_UP);
             case "trunc" -> Arithmetic.cut(first, last.intValue(), RoundingMode.DOWN);
+            case "log" -> Logarithms.log(first, last);
+            case "power" -> Logarithms.power(first, last);
+            case "within" -> within(first, last.intValue());
             default -> fitted(first, last.intValue());
         };
+    }
+
+    private static BigDecimal within(BigDecimal addend, int scale) {
+        if (addend.stripTrailingZeros().scale() > scale) {
+            throw SqlState.NUMERIC_OUT_OF_RANGE.error(
+                    "a sum that is rounded or compared has addends with too many digits after the point: round them, or cast them to float8");
+        }
+        return addend;
     }
 
     private static BigDecimal fitted(BigDecimal value, int wholeDigits) {

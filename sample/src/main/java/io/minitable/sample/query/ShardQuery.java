@@ -1,7 +1,8 @@
 package io.minitable.sample.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.QueryPage;
@@ -71,9 +72,9 @@ final class ShardQuery implements PageSource<ShardSession> {
         try {
             return results == null ? page(session.worker().nextPage(PAGE_BYTES)) : page(results);
         } catch (Unsupported tooLate) {
-            throw SqlState.LIMIT_EXCEEDED.error(
-                    "a long listing of a sample met what it cannot compute: " + tooLate.reason(),
-                    "Add a LIMIT, or simplify its expressions.");
+            return fallBack(session, Fragments.decode(request.getQuery()), view, tooLate).toBuilder()
+                    .setRestarted(true)
+                    .build();
         }
     }
 
@@ -91,11 +92,15 @@ final class ShardQuery implements PageSource<ShardSession> {
                 return page(results);
             });
         } catch (Unsupported cause) {
-            results = null;
-            query.close();
-            engines.countFallback(cause);
-            return page(FallbackQuery.firstPage(session.worker(), fragment, rows));
+            return fallBack(session, fragment, rows, cause);
         }
+    }
+
+    private QueryPage fallBack(ShardSession session, Fragment fragment, ShardView rows, Unsupported cause) {
+        results = null;
+        requireNonNull(execution).close();
+        engines.countFallback(cause);
+        return page(FallbackQuery.firstPage(session.worker(), fragment, rows));
     }
 
     private QueryPage page(Results rows) {

@@ -18,15 +18,58 @@ import java.util.function.Function;
  * deviation from exact counts and sums, and of a sum, a minimum or a maximum over mixed scales from those scales.
  *
  * @param beside computes another aggregate beside the original
+ * @param isThorough also works out each row's quotient, for their sum, average, minimum or maximum
  */
-record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggregate, Scalar> beside) {
+record AggregateRecipes(
+        Aggregate original, RecipeSource source, Function<Aggregate, Scalar> beside, boolean isThorough) {
     /** The squares of more digits could overflow as they are added up. */
     private static final int MAX_SQUARED_DIGITS = 14;
 
     private static final long BILLION = 1_000_000_000;
 
+    /** The digits of an addend's fraction are summed in two runs of this length, which leaves room for 10¹² rows. */
+    private static final int RUN_DIGITS = 26;
+
     Optional<Scalar> find() {
-        return original.type().isFixedNumeric() ? overMixedScales() : quotient();
+        if (original.type().isFixedNumeric()) {
+            return overMixedScales();
+        }
+        return isThorough && original.arguments().size() == 1 && value().type().isFloatingNumeric()
+                ? ofQuotients()
+                : quotient();
+    }
+
+    private Optional<Scalar> ofQuotients() {
+        return switch (original.distinct() ? "" : original.name()) {
+            case "sum" -> source.recipe(value()).map(this::exactSum);
+            case "avg" ->
+                source.recipe(value())
+                        .map(recipe -> Recipe.sequence(exactSum(recipe), Recipe.of(count()), Recipe.word("/")));
+            case "min", "max" -> source.recipe(value()).map(this::extreme);
+            default -> Optional.empty();
+        };
+    }
+
+    private Scalar exactSum(Scalar addend) {
+        String fraction = "1;%;" + RUN_DIGITS;
+        Scalar total = Recipe.sequence(
+                sumOfDigits(addend, "0;trunc", 0),
+                sumOfDigits(addend, fraction + ";trunc", RUN_DIGITS),
+                sumOfDigits(addend, "1E" + RUN_DIGITS + ";*;" + fraction + ";within", RUN_DIGITS),
+                Recipe.word("1E-" + RUN_DIGITS + ";*;+;+"));
+        Scalar scale = like("max", PlanFunction.RECIPE_SCALE.call(SqlType.INTEGER, addend), SqlType.INTEGER);
+        return Recipe.sequence(total, Recipe.of(scale), Recipe.word("round"));
+    }
+
+    private Scalar sumOfDigits(Scalar addend, String cut, int scale) {
+        return sum(
+                Recipe.valueOf(Recipe.sequence(addend, Recipe.word(cut)), SqlType.numeric(SqlType.MAX_DIGITS, scale)));
+    }
+
+    private Scalar extreme(Scalar recipe) {
+        Scalar bar = Constant.text("|");
+        Scalar keyThenRecipe = Scalars.call("||", Scalars.call("||", Recipe.keyOf(recipe), bar), recipe);
+        return Scalars.call("split_part", like(original.name(), keyThenRecipe, SqlType.TEXT), bar, Scalars.integer(2));
     }
 
     /** A sum has the largest scale of its addends, and a minimum or a maximum has its own. */
@@ -36,12 +79,7 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
                 source.mixedScale(value())
                         .map(scale -> Recipe.rounded(beside.apply(original), like("max", scale, scale.type())));
             case "min", "max" ->
-                source.mixedScale(value()).flatMap(_ -> source.recipe(value())).map(recipe -> {
-                    Scalar bar = Constant.text("|");
-                    Scalar keyThenRecipe = Scalars.call("||", Scalars.call("||", Recipe.keyOf(recipe), bar), recipe);
-                    return Scalars.call(
-                            "split_part", like(original.name(), keyThenRecipe, SqlType.TEXT), bar, Scalars.integer(2));
-                });
+                source.mixedScale(value()).flatMap(_ -> source.recipe(value())).map(this::extreme);
             default -> Optional.empty();
         };
     }

@@ -13,6 +13,7 @@ import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
@@ -58,7 +59,10 @@ final class CompareExactly {
         var source = new RecipeSource(variables, rowsOf(operator));
         boolean readsEstimates = estimated && isFolded(source.rows());
         Runnable onDoubles = () -> comparesDoubles = true;
-        var decisions = new Decisions(source, readsEstimates, onDoubles);
+        boolean isCertain =
+                !estimated || (!readsEstimates && operator.scalars().stream().noneMatch(CompareExactly::hasSubquery));
+        var decisions =
+                new Decisions(isCertain ? source.thorough(variables) : source, readsEstimates, isCertain, onDoubles);
         var keys = new Keys(source, variables, readsEstimates, onDoubles);
         Relation decided = operator.map(
                 input -> input, scalar -> Trees.replace(scalar, part -> keys.apply(decisions.apply(part))));
@@ -80,6 +84,10 @@ final class CompareExactly {
                 set.all() && set.operator() == SetOperator.UNION ? set : keys.unchanged(set, set.columns());
             default -> withColumnsOf(operator, decided.map(_ -> source.rows(), scalar -> scalar));
         };
+    }
+
+    private static boolean hasSubquery(Scalar scalar) {
+        return Scalars.contains(scalar, Scalar.Subquery.class::isInstance);
     }
 
     private static boolean needsKey(SqlType type) {

@@ -25,9 +25,10 @@ import java.util.List;
  * </pre>
  *
  * @param textOnly leaves the other decisions to the doubles
+ * @param isCertain whether the values are no estimates, so that one near a boundary is an error if it has no recipe
  * @param onDoubles is told of each comparison whose operands have no recipes
  */
-record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
+record Decisions(RecipeSource source, boolean textOnly, boolean isCertain, Runnable onDoubles) {
     /** A layout of {@code to_char} has fewer. */
     private static final int LAYOUT_SCALE = 16;
 
@@ -91,7 +92,8 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
         if (source.recipe(value).isEmpty() && !isOfFloat(value) && layout instanceof Constant(String written, var _)) {
             value = certainTo(
                     value,
-                    written.replaceFirst("^[^.dD]*", "").replaceAll("[^09]", "").length());
+                    written.replaceFirst("^[^.dD]*", "").replaceAll("[^09]", "").length(),
+                    true);
         }
         Scalar cut = Scalars.call("trunc", value, Scalars.integer(LAYOUT_SCALE));
         return Scalars.call("to_char", source.recipe(value).isEmpty() ? cut : apply(cut), layout);
@@ -99,7 +101,13 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
 
     private Scalar compared(Call call) {
         List<Scalar> recipes = source.operands(call.arguments()).orElse(null);
-        if (recipes == null) {
+        if (recipes == null && isCertain && Comparisons.isComparison(call.name()) && !Scalars.isVolatile(call)) {
+            Scalar right = call.arguments().getLast();
+            return new Call(
+                    call.name(),
+                    List.of(PlanFunction.APART_FROM.call(SqlType.FLOATING_NUMERIC, call.arguments()), right),
+                    call.type());
+        } else if (recipes == null) {
             onDoubles.run();
             return call;
         }
@@ -143,17 +151,23 @@ record Decisions(RecipeSource source, boolean textOnly, Runnable onDoubles) {
     /** Cutting compares the value with the whole units, which are where sums of quotients tend to land. */
     private Scalar ofDouble(Scalar rounding, Scalar value, int digits) {
         String name = rounding instanceof Call call ? call.name() : "round";
-        if (!name.equals("round")) {
+        if (name.equals("sign") || (!isCertain && !name.equals("round"))) {
             onDoubles.run();
         }
         return name.equals("sign")
                 ? rounding
-                : rounding.map(operand -> operand.equals(value) ? certainTo(value, digits) : operand);
+                : rounding.map(
+                        operand -> operand.equals(value) ? certainTo(value, digits, name.equals("round")) : operand);
     }
 
-    /** The double, or an error where so many digits after the point are more than it has. */
-    private static Scalar certainTo(Scalar value, int digits) {
-        return PlanFunction.CERTAIN_BELOW.call(value.type(), value, Numbers.real(Math.pow(10, DOUBLE_DIGITS - digits)));
+    /** The double, or an error where so many digits after the point are more than it has, or it is too near a boundary. */
+    private Scalar certainTo(Scalar value, int digits, boolean toNearest) {
+        Scalar enough = PlanFunction.CERTAIN_BELOW.call(
+                value.type(), value, Numbers.real(Math.pow(10, DOUBLE_DIGITS - digits)));
+        return isCertain && !Scalars.isVolatile(value)
+                ? PlanFunction.OFF_BOUNDARY.call(
+                        value.type(), enough, Numbers.real(Math.pow(10, digits)), Numbers.real(toNearest ? 0.5 : 0))
+                : enough;
     }
 
     /** A float that became a numeric has 15 digits, which a double tells apart. */

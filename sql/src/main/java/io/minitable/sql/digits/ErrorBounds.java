@@ -9,6 +9,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Says how far the engine's double can be from PostgreSQL's numeric. */
@@ -24,6 +25,19 @@ record ErrorBounds(RecipeSource source) {
         if (keepsRelativeError(value)) {
             return Optional.of(Scalars.call("abs", Numbers.asDouble(value)));
         }
+        if (value instanceof Call call && call.arguments().stream().allMatch(this::keepsRelativeError)) {
+            Scalar size = Scalars.call("abs", Numbers.asDouble(value));
+
+            if (Set.of("ln", "log").contains(call.name()) && call.arguments().size() == 1) {
+                return Optional.of(plusOne(size));
+            } else if (Set.of("exp", "power").contains(call.name())) {
+                return Optional.of(PlanFunction.PRODUCT.call(
+                        SqlType.DOUBLE,
+                        size,
+                        plusOne(Scalars.call(
+                                "abs", Numbers.asDouble(call.arguments().getLast())))));
+            }
+        }
         if (!(value instanceof Call call) || call.arguments().size() != 2) {
             return Optional.empty();
         }
@@ -36,6 +50,10 @@ record ErrorBounds(RecipeSource source) {
                         : Optional.empty();
             default -> Optional.empty();
         };
+    }
+
+    private static Scalar plusOne(Scalar size) {
+        return PlanFunction.SUM.call(SqlType.DOUBLE, size, Numbers.real(1));
     }
 
     private Optional<Scalar> combined(PlanFunction operator, Call call) {

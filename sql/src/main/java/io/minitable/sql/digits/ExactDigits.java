@@ -31,7 +31,7 @@ public record ExactDigits(Relation relation, List<String> floatingColumns, boole
         List<String> floating = new ArrayList<>();
         for (Binding column : top.bindings()) {
             String name = column.variable().name();
-            Optional<RecipeSearch.Found> found = new RecipeSearch(variables).of(rows, column.value());
+            Optional<RecipeSearch.Found> found = new RecipeSearch(variables, false).of(rows, column.value());
             if (found.isPresent()) {
                 rows = found.get().relation();
             } else if (isFloating(column)) {

@@ -36,13 +36,16 @@ final class RecipeSearch {
     private static final Set<String> NEIGHBOURS = Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
     private final Variables variables;
+    private final boolean isThorough;
     private int steps;
 
     /** A relation with more columns than before, and a recipe in terms of them. */
     record Found(Relation relation, Scalar recipe) {}
 
-    RecipeSearch(Variables variables) {
+    /** A thorough search also finds the recipes that are dear: of logarithms, of powers, and of aggregates of quotients. */
+    RecipeSearch(Variables variables, boolean isThorough) {
         this.variables = variables;
+        this.isThorough = isThorough;
     }
 
     /** The recipe of an expression over the relation's rows. */
@@ -51,12 +54,14 @@ final class RecipeSearch {
             return Optional.empty();
         }
         var widened = new AtomicReference<>(rows);
-        return new ScalarRecipes(part -> part instanceof Subquery subquery
-                        ? subquery(subquery)
-                        : column(widened.get(), (Variable) part).map(found -> {
-                            widened.set(found.relation);
-                            return found.recipe;
-                        }))
+        return new ScalarRecipes(
+                        part -> part instanceof Subquery subquery
+                                ? subquery(subquery)
+                                : column(widened.get(), (Variable) part).map(found -> {
+                                    widened.set(found.relation);
+                                    return found.recipe;
+                                }),
+                        isThorough)
                 .of(value)
                 .map(recipe -> new Found(widened.get(), recipe));
     }
@@ -103,7 +108,7 @@ final class RecipeSearch {
                 .map(scale -> Recipe.rounded(column, beside.apply(Scalars.aggregate("min", scale))))
                 .or(() -> definition(groups.aggregates(), column)
                         .filter(value -> value instanceof Aggregate && !Scalars.isVolatile(value))
-                        .flatMap(value -> new AggregateRecipes((Aggregate) value, source, beside).find()))
+                        .flatMap(value -> new AggregateRecipes((Aggregate) value, source, beside, isThorough).find()))
                 .map(recipe -> new Found(
                         new Aggregation(source.rows(), groups.keys(), groups.groupingSets(), aggregates), recipe));
     }
@@ -117,7 +122,7 @@ final class RecipeSearch {
                 .filter(_ -> !Scalars.isVolatile(window))
                 .flatMap(function -> NEIGHBOURS.contains(function.name())
                         ? ofNeighbour(function, source).map(beside)
-                        : new AggregateRecipes(function, source, beside).find())
+                        : new AggregateRecipes(function, source, beside, isThorough).find())
                 .map(recipe -> new Found(new Windowing(source.rows(), windows), recipe));
     }
 
@@ -150,7 +155,7 @@ final class RecipeSearch {
         int position = values.columns().indexOf(column);
         List<Scalar> cells =
                 values.rows().stream().map(row -> row.get(position)).toList();
-        var recipes = new ScalarRecipes(_ -> Optional.empty());
+        var recipes = new ScalarRecipes(_ -> Optional.empty(), isThorough);
         if (cells.stream().allMatch(cell -> recipes.of(cell).isEmpty())
                 || cells.stream()
                         .anyMatch(cell -> Scalars.isVolatile(cell)

@@ -1,36 +1,48 @@
 package io.minitable.sql.digits;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Variables;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** The rows that an operator reads. They gain the columns that the recipes of its expressions need. */
 final class RecipeSource {
     private final Supplier<RecipeSearch> searches;
-    private Relation rows;
+    private final AtomicReference<Relation> rows;
 
     /** For the expressions of an operator, each of which gets a search of its own. */
     RecipeSource(Variables variables, Relation rows) {
-        this(() -> new RecipeSearch(variables), rows);
+        this(() -> new RecipeSearch(variables, false), rows);
     }
 
     /** For a step of a search. */
     RecipeSource(Supplier<RecipeSearch> searches, Relation rows) {
+        this(searches, new AtomicReference<>(rows));
+    }
+
+    private RecipeSource(Supplier<RecipeSearch> searches, AtomicReference<Relation> rows) {
         this.searches = searches;
         this.rows = rows;
     }
 
+    /** A source of the same rows, whose searches are thorough. */
+    RecipeSource thorough(Variables variables) {
+        return new RecipeSource(() -> new RecipeSearch(variables, true), rows);
+    }
+
     Relation rows() {
-        return rows;
+        return requireNonNull(rows.get());
     }
 
     /** There is none if the engine's value has the right digits already, or if it can only be a float. */
     Optional<Scalar> recipe(Scalar value) {
-        return searches.get().of(rows, value).map(found -> {
-            rows = found.relation();
+        return searches.get().of(rows(), value).map(found -> {
+            rows.set(found.relation());
             return found.recipe();
         });
     }
@@ -50,10 +62,10 @@ final class RecipeSource {
     /** The scale of a fixed numeric in each row, if that is not simply its type's. */
     Optional<Scalar> mixedScale(Scalar value) {
         return searches.get()
-                .of(rows, value)
+                .of(rows(), value)
                 .filter(_ -> value.type().isFixedNumeric())
                 .flatMap(found -> Scales.ifMixed(value, found.recipe()).map(scale -> {
-                    rows = found.relation();
+                    rows.set(found.relation());
                     return scale;
                 }));
     }

@@ -23,8 +23,9 @@ import java.util.stream.Stream;
  * can only be computed in floating point.
  *
  * @param elsewhere finds the recipes of variables and subqueries
+ * @param isThorough also gives logarithms and powers a recipe, which takes about 100 µs to work out
  */
-record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
+record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, boolean isThorough) {
 
     Optional<Scalar> of(Scalar value) {
         if (!value.type().is(PgType.NUMERIC) && !value.type().isInteger()) {
@@ -93,6 +94,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
                 arguments.getFirst() instanceof Cast cast && cast.value().type().is(PgType.FLOAT8)
                         ? Optional.empty()
                         : operator(call, call.name());
+            case "ln", "log", "exp", "power" -> isThorough ? operator(withBase(call), call.name()) : Optional.empty();
             case "coalesce" -> operands(call, arguments).map(recipes -> choice("coalesce", recipes));
             case "case" -> branches(call, arguments);
             case "nullif" ->
@@ -105,6 +107,12 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
             case "greatest", "least" -> operands(call, arguments).map(recipes -> extreme(call, recipes));
             default -> Optional.empty();
         };
+    }
+
+    private static Call withBase(Call call) {
+        return call.name().equals("log") && call.arguments().size() == 1
+                ? new Call("log", List.of(Scalars.integer(10), call.arguments().getFirst()), call.type())
+                : call;
     }
 
     private Optional<Scalar> operator(Call call, String word) {

@@ -1,5 +1,6 @@
 package io.minitable.sql.emit;
 
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -45,7 +46,15 @@ final class GuardFailures {
         for (Scalar operand : call.arguments()) {
             Set<Variable> atRisk = new HashSet<>();
             collectAtRisk(operand, atRisk);
-            if (atRisk.isEmpty()) {
+            if (Scalars.contains(operand, PlanFunction.FAILURE::is)) {
+                guarded.add(unlessDecided(
+                        operand,
+                        call.arguments().stream()
+                                .filter(GuardFailures::cannotFail)
+                                .map(test -> new Test(test, Set.of()))
+                                .toList(),
+                        call.name().equals("or")));
+            } else if (atRisk.isEmpty()) {
                 guarded.add(operand);
                 if (Trees.isMovable(operand)) {
                     earlier.add(new Test(operand, Trees.variables(operand)));
@@ -61,6 +70,12 @@ final class GuardFailures {
             }
         }
         return guarded;
+    }
+
+    private static boolean cannotFail(Scalar test) {
+        Set<Variable> atRisk = new HashSet<>();
+        collectAtRisk(test, atRisk);
+        return atRisk.isEmpty() && Trees.isMovable(test) && !Scalars.contains(test, PlanFunction.FAILURE::is);
     }
 
     /** Adds the variables for some of whose values the expression fails. */

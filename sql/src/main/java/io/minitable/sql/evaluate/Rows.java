@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are computed as they are asked for. */
@@ -45,5 +47,10 @@ public interface Rows {
             rows.add(row);
         }
         return rows;
+    }
+
+    /** Computes the rows and drops them, which shows whether any of them fails. */
+    default void drain() {
+        Stream.generate(this::next).takeWhile(Objects::nonNull).forEach(_ -> {});
     }
 }

@@ -13,8 +13,11 @@ import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Relation;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ final class Execution implements AutoCloseable {
     private final WorkerSession session;
     private final Cancellation cancellation;
     private final Inputs inputs = new Inputs();
+    private final Map<String, MinitableException> failedReads = new LinkedHashMap<>();
     private @Nullable EngineResult result;
     private boolean usesEngine;
 
@@ -40,12 +44,48 @@ final class Execution implements AutoCloseable {
         add(read.name(), feed);
     }
 
+    /** Notes that a read met an error in a value, which is the query's only if some row needs that read. */
+    void addFailed(Read read, MinitableException failure) {
+        failedReads.put(read.name(), failure);
+    }
+
     void add(String name, Feed feed) {
         inputs.add(name, feed);
     }
 
     /** Starts the last query over the feeds. Its values are still in the engine's forms. */
     Rows start(Relation finalQuery) {
+        return deferringFailures(finalQuery, this::startAsItIs);
+    }
+
+    /** Runs a query that others will follow, and ends any earlier one. */
+    Rows query(Relation query) {
+        return deferringFailures(query, this::queryAsItIs);
+    }
+
+    private Rows deferringFailures(Relation query, Function<Relation, Rows> runner) {
+        var defer =
+                new DeferFailures(failedReads, subquery -> queryAsItIs(subquery).drain());
+        if (!DeferFailures.hasSubquery(query)) {
+            return runner.apply(failedReads.isEmpty() ? query : defer.apply(query));
+        }
+        inputs.catchFailures(failedReads::put);
+        if (!usesEngine && !inputs.holdAll()) {
+            useEngine();
+        }
+        if (failedReads.isEmpty()) {
+            try {
+                return runner.apply(query);
+            } catch (MinitableException failure) {
+                if (!DeferFailures.isOfValue(failure)) {
+                    throw failure;
+                }
+            }
+        }
+        return runner.apply(defer.apply(query));
+    }
+
+    private Rows startAsItIs(Relation finalQuery) {
         Optional<Evaluator> evaluator = evaluatorOf(finalQuery);
         if (evaluator.isPresent() && evaluator.get().isListing()) {
             return evaluator.get().stream(inputs::stream);
@@ -56,8 +96,7 @@ final class Execution implements AutoCloseable {
                 .orElseGet(() -> inEngine(finalQuery));
     }
 
-    /** Runs a query that others will follow, and ends any earlier one. */
-    Rows query(Relation query) {
+    private Rows queryAsItIs(Relation query) {
         return evaluatorOf(query).flatMap(this::evaluate).orElseGet(() -> inEngine(query));
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.sql.execute;
 
 import com.google.common.collect.Iterators;
+import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.emit.DuckDbSql;
@@ -54,6 +55,12 @@ final class Inputs implements AutoCloseable {
 
     void add(String name, Feed feed) {
         inputs.put(name, new Input(new ArrayDeque<>(), feed));
+    }
+
+    /** From now on, a feed that meets an error in a value just ends, and is reported. */
+    void catchFailures(BiConsumer<String, MinitableException> report) {
+        inputs.replaceAll((name, input) -> new Input(
+                input.held, input.rest.endingAt(DeferFailures::isOfValue, failure -> report.accept(name, failure))));
     }
 
     long heldCells() {

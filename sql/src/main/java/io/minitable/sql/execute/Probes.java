@@ -4,11 +4,8 @@ import io.minitable.core.MinitableException;
 import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.estimate.Variant;
-import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.tree.Relation;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Runs the {@link Probe probes} of a final query on its reads, before any row is sent. */
 final class Probes {
@@ -36,8 +33,7 @@ final class Probes {
             // by a
             // count that has become zero, shows how little the answer rests on.
             if (!query.isExact()) {
-                Rows rows = execution.query(Variant.WHOLE.apply(probe.rows()));
-                Stream.generate(rows::next).takeWhile(Objects::nonNull).forEach(_ -> {});
+                execution.query(Variant.WHOLE.apply(probe.rows())).drain();
             }
             return Optional.of(Refusal.THIN_GROUPS);
         }

@@ -67,11 +67,24 @@ record Sides(
         try {
             plan.mapFragments(fragment -> BindSides.apply(fragment, name -> requireNonNull(rows.get(name))))
                     .reads()
-                    .forEach(read -> execution.add(read, fetcher.apply(read)));
+                    .forEach(read -> fetch(execution, read, plan));
         } catch (MinitableException failure) {
             boolean isUnfit =
                     failure.is(BroadcastCache.MISSING) || (failure.state().isDataException() && plan.computesAhead());
             throw isUnfit ? new Unfit(failure.getMessage()) : failure;
+        }
+    }
+
+    private void fetch(Execution execution, Read read, JoinedPlan plan) {
+        try {
+            execution.add(read, fetcher.apply(read));
+        } catch (MinitableException failure) {
+            if (!DeferFailures.isOfValue(failure)
+                    || plan.computesAhead()
+                    || !DeferFailures.hasSubquery(plan.plan().finalQuery())) {
+                throw failure;
+            }
+            execution.addFailed(read, failure);
         }
     }
 
@@ -85,9 +98,7 @@ record Sides(
                 }
             });
         } catch (MinitableException failure) {
-            boolean isUnfit = failure.is(SqlState.CARDINALITY_VIOLATION)
-                    || failure.state().isDataException();
-            throw isUnfit ? new Unfit(failure.getMessage()) : failure;
+            throw DeferFailures.isOfValue(failure) ? new Unfit(failure.getMessage()) : failure;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.sql.fetch;
 
+import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fragment.Broadcast;
@@ -8,6 +9,8 @@ import io.minitable.sql.type.SqlType;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,32 @@ public interface Feed extends AutoCloseable {
                         Feed.this.close();
                     }
                 }
+            }
+        };
+    }
+
+    /** This feed, which ends without an error at a failure of some kind. */
+    default Feed endingAt(Predicate<MinitableException> kind, Consumer<MinitableException> report) {
+        return new Feed() {
+            private boolean hasFailed;
+
+            @Override
+            public @Nullable Chunk next() {
+                try {
+                    return hasFailed ? null : Feed.this.next();
+                } catch (MinitableException failure) {
+                    if (!kind.test(failure)) {
+                        throw failure;
+                    }
+                    hasFailed = true;
+                    report.accept(failure);
+                    return null;
+                }
+            }
+
+            @Override
+            public void close() {
+                Feed.this.close();
             }
         };
     }

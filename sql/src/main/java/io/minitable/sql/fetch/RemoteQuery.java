@@ -69,6 +69,10 @@ final class RemoteQuery implements AutoCloseable {
         try {
             while (true) {
                 QueryPage received = await(cancellation);
+                if (received.getRestarted()) {
+                    spool.close();
+                    spool = spools.new Spool();
+                }
                 spool.add(received.getRows());
                 if (!received.getMore() || spool.rowCount() >= enoughRows) {
                     return spool;

@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.function.Builtin.Emitted;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -84,6 +86,11 @@ final class LogicFunctions {
                 .map(operand -> {
                     String sql = call.printer()
                             .apply(operand.type().is(PgType.JSONB) ? JsonOperators.sortKey(operand) : operand);
+                    if (mayOverflow(operand)
+                            && call.arguments().stream()
+                                    .anyMatch(other -> Trees.variables(other).isEmpty())) {
+                        return Template.opaque(sql);
+                    }
                     return operand.type().isFloatingNumeric()
                                     && !(operand instanceof Constant)
                                     && !(operand instanceof Scalar.Cast)
@@ -91,6 +98,21 @@ final class LogicFunctions {
                             : sql;
                 })
                 .toList();
+    }
+
+    /** DuckDB moves arithmetic and casts to the constant side of a comparison, where they overflow for no row. */
+    private static boolean mayOverflow(Scalar operand) {
+        return switch (operand) {
+            case Scalar.Call call ->
+                call.type().isInteger() && List.of("+", "-", "*", "/").contains(call.name());
+            case Scalar.Cast(Scalar value, SqlType type) ->
+                (type.isInteger()
+                                && value.type().isInteger()
+                                && type.kind().lengthBytes()
+                                        < value.type().kind().lengthBytes())
+                        || mayOverflow(value);
+            default -> false;
+        };
     }
 
     private static String choice(Invocation call) {

@@ -3,6 +3,7 @@ package io.minitable.sql.function;
 import static io.minitable.sql.function.FloatArithmetic.OVERFLOW;
 import static io.minitable.sql.function.FloatArithmetic.UNDERFLOW;
 
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigInteger;
@@ -45,8 +46,9 @@ final class MathFunctions {
     }
 
     private static void integers(Registry registry) {
-        registry.same("+,-,*,%,&,|(T, T) T" + INTEGERS, "-,~,abs(T) T" + INTEGERS, "gcd,lcm(T, T) T T=int4|int8");
+        registry.same("+,-,*,&,|(T, T) T" + INTEGERS, "-,~,abs(T) T" + INTEGERS, "gcd,lcm(T, T) T T=int4|int8");
         registry.define("/(T, T) T" + INTEGERS, "({0} // {1})");
+        registry.define("%(T, T) T" + INTEGERS, MathFunctions::remainder);
         registry.define("#(T, T) T" + INTEGERS, "xor({0}, {1})");
         registry.define("<<,>>(T, int4) T" + INTEGERS, MathFunctions::shift);
     }
@@ -77,6 +79,14 @@ final class MathFunctions {
                         + " WHEN isinf(pow({0}, {1})) AND isfinite({0} + {1}) THEN " + OVERFLOW
                         + " WHEN pow({0}, {1}) = 0 AND {0} <> 0 AND isfinite({0} + {1}) THEN " + UNDERFLOW
                         + " ELSE pow({0}, {1}) END");
+    }
+
+    /** DuckDB fails on the least integer modulo -1. */
+    private static String remainder(Invocation call) {
+        return call.fill(
+                call.argument(1) instanceof Constant(Number divisor, var _) && divisor.longValue() != -1
+                        ? "({0} % {1})"
+                        : "({0} % CASE WHEN {1} = -1 THEN -{1} ELSE {1} END)");
     }
 
     /** Bits that are shifted out are lost, where DuckDB would fail. */

@@ -47,6 +47,13 @@ public enum PlanFunction {
                     "22003",
                     "a numeric that is computed in floating point has only 15 digits: round it to fewer, or cast it to float8")
             + " ELSE {0} END"),
+    /** Fails, with a text that starts with its SQLSTATE. A bare error would be taken for a NULL, and folded away. */
+    FAILURE(call -> call.fill(Literals.cast("error({0})", call.type()))),
+    /** The first argument, or an error if it is nearly equal to the second. */
+    APART_FROM("CASE WHEN abs({0} - {1}) < 1e-13 * abs({0}) THEN " + tooClose() + " ELSE {0} END"),
+    /** The first argument, or an error if, times the second and plus the third, it is nearly a whole number. */
+    OFF_BOUNDARY("CASE WHEN abs({0} * {1} + {2} - round({0} * {1} + {2})) < 1e-13 * abs({0} * {1}) THEN " + tooClose()
+            + " ELSE {0} END"),
     /** The power of two to a multiple of one part in the second argument that lies just beyond a double. */
     OUTER_EDGE("CASE WHEN {0} = 0 THEN 0 ELSE sign({0}) * pow(2, ceil({1} * log2(abs({0}))) / {1}) END"),
     /** A bigint that stands for the arguments' texts: half of their MD5. The engine's own hash has regular collisions. */
@@ -84,6 +91,12 @@ public enum PlanFunction {
     PlanFunction(Function<Invocation, String> sql) {
         this.sql = sql;
         this.template = null;
+    }
+
+    private static String tooClose() {
+        return Template.error(
+                "22003",
+                "a numeric that is computed in floating point is too near a boundary to be rounded or compared: cast it to float8");
     }
 
     private static String comparison(String operator) {

@@ -1,0 +1,81 @@
+package io.minitable.sql.execute;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Makes an uncorrelated subquery fail only if some row reaches it, as in PostgreSQL. Servers and the engine compute such a
+ * subquery first. So once a query has failed, each is tried alone, and one that fails is replaced by its error.
+ *
+ * <pre>
+ * CASE WHEN n &gt; 9 THEN (SELECT sum(1 / x) FROM t) END  →  CASE WHEN n &gt; 9 THEN error('division by zero') END
+ * </pre>
+ *
+ * @param failedReads the reads whose servers met an error in a value, by name
+ * @param runner runs a query to its end
+ */
+record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relation> runner) {
+    /** Whether some value is at fault, and not the query or the cluster. */
+    static boolean isOfValue(MinitableException failure) {
+        return failure.state().isDataException() || failure.is(SqlState.CARDINALITY_VIOLATION);
+    }
+
+    static boolean hasSubquery(Relation query) {
+        return Trees.containsScalar(query, Subquery.class::isInstance);
+    }
+
+    /** The query with no subquery that is bound to fail. Throws the error of a read that it needs anyway. */
+    Relation apply(Relation query) {
+        Relation deferred =
+                Trees.replaceAll(query, part -> part instanceof Subquery subquery ? deferred(subquery) : part);
+        requireReads(deferred);
+        return deferred;
+    }
+
+    private Scalar deferred(Subquery subquery) {
+        Relation rows = subquery.relation();
+        try {
+            requireReads(rows);
+            if (Trees.outerVariables(rows).isEmpty()) {
+                runner.accept(subquery.kind() == Scalar.SubqueryKind.ANY ? rows : alone(subquery));
+            }
+            return subquery;
+        } catch (MinitableException failure) {
+            if (!isOfValue(failure)) {
+                throw failure;
+            }
+            return PlanFunction.FAILURE.call(
+                    subquery.type(), Constant.text(failure.state().code() + ": " + failure.getMessage()));
+        }
+    }
+
+    private static Relation alone(Subquery subquery) {
+        return new Project(
+                Values.ONE_ROW,
+                List.of(new Binding(new Variable(Integer.MAX_VALUE, "alone", subquery.type()), subquery)));
+    }
+
+    private void requireReads(Relation query) {
+        failedReads.forEach((name, failure) -> {
+            if (Trees.contains(
+                    query,
+                    operator ->
+                            operator instanceof Relation.Raw read && read.sql().equals(name))) {
+                throw failure;
+            }
+        });
+    }
+}
