@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.Redirect;
 import io.minitable.rpc.Backoff;
 import io.minitable.rpc.Method;
@@ -23,7 +24,8 @@ final class Attempts<R extends MessageLite> {
 
     private static final Duration FOREVER = Duration.ofNanos(Long.MAX_VALUE);
 
-    private record Place(long tabletId, String address) {}
+    /** With the keys, since a read may ask for as many as its tablet is believed to have. */
+    private record Place(long tabletId, KeySpan keys, String address) {}
 
     private final Servers servers;
     private final Routes routes;
@@ -40,7 +42,7 @@ final class Attempts<R extends MessageLite> {
     /** Makes one attempt at the route's target. Its answer may be that to an earlier attempt there. */
     <Q extends MessageLite> CompletableFuture<R> ask(
             Routes.Route route, Method<Q, R> method, Q request, Duration patience) {
-        var place = new Place(route.tablet().getTabletId(), route.target().getAddress());
+        var place = new Place(route.tablet().getTabletId(), route.tablet().getKeys(), route.target().getAddress());
         OpenCall<R> call =
                 open.computeIfAbsent(place, _ -> new OpenCall<>(servers.loop(), servers.at(place.address), patience));
         return call.ask(method, request, backoff.remaining(FOREVER)).whenComplete((_, _) -> {
