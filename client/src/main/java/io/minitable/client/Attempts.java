@@ -42,7 +42,10 @@ final class Attempts<R extends MessageLite> {
     /** Makes one attempt at the route's target. Its answer may be that to an earlier attempt there. */
     <Q extends MessageLite> CompletableFuture<R> ask(
             Routes.Route route, Method<Q, R> method, Q request, Duration patience) {
-        var place = new Place(route.tablet().getTabletId(), route.tablet().getKeys(), route.target().getAddress());
+        var place = new Place(
+                route.tablet().getTabletId(),
+                route.tablet().getKeys(),
+                route.target().getAddress());
         OpenCall<R> call =
                 open.computeIfAbsent(place, _ -> new OpenCall<>(servers.loop(), servers.at(place.address), patience));
         return call.ask(method, request, backoff.remaining(FOREVER)).whenComplete((_, _) -> {
