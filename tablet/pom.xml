@@ -12,6 +12,10 @@
   <artifactId>minitable-tablet</artifactId>
   <description>Source tablets: state machine, storage and forwarder</description>
 
+  <properties>
+    <awssdk.version>2.61.10</awssdk.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
@@ -24,6 +28,31 @@
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${awssdk.version}</version>
+      <!-- The JDK's HTTP client serves instead, and keeps the release small. -->
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${awssdk.version}</version>
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>

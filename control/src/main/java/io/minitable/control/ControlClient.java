@@ -10,6 +10,7 @@ import io.minitable.protocol.AddColumn;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.ForceRequest;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.ListKeptDataResponse;
@@ -61,6 +62,17 @@ public final class ControlClient {
         tabletSplitKeys.forEach(key -> table.addTabletSplitKeys(key.toByteString()));
         shardSplitKeys.forEach(key -> table.addShardSplitKeys(key.toByteString()));
         return change(CatalogChange.newBuilder().setCreateTable(table));
+    }
+
+    /** Makes a table for a restore to fill, and has the cluster's clock reach the backup's timestamp. */
+    public CompletableFuture<String> beginRestore(CreateTable table, long timestamp) {
+        return operate(OperationRequest.newBuilder()
+                .setChangeCatalog(CatalogChange.newBuilder().setCreateTable(table))
+                .setReachedMicros(timestamp));
+    }
+
+    public CompletableFuture<String> finishRestore(FinishRestore restore) {
+        return change(CatalogChange.newBuilder().setFinishRestore(restore));
     }
 
     /** Fails with 42P01 if there is no such table, as do all the calls that name one. */
@@ -175,7 +187,8 @@ public final class ControlClient {
         environment.loop().execute(() -> {
             request.setRequestId(environment.random().nextLong())
                     .setCatalogVersion(cluster.catalog().version())
-                    .setReachedMicros(cluster.clock().lowerBoundMicros());
+                    .setReachedMicros(
+                            Math.max(request.getReachedMicros(), cluster.clock().lowerBoundMicros()));
             repeat(request.build(), result);
         });
         return result;

@@ -37,6 +37,8 @@ public record SqlState(String code) {
     public static final SqlState QUERY_CANCELED = new SqlState("57014");
     public static final SqlState UNAVAILABLE = new SqlState("57P03");
     public static final SqlState IO_ERROR = new SqlState("58030");
+    public static final SqlState UNDEFINED_FILE = new SqlState("58P01");
+    public static final SqlState DUPLICATE_FILE = new SqlState("58P02");
     public static final SqlState TOO_STALE = new SqlState("72000");
     public static final SqlState CONFIGURATION_ERROR = new SqlState("F0000");
     public static final SqlState INTERNAL_ERROR = new SqlState("XX000");

@@ -3,6 +3,7 @@ package io.minitable.gateway;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Settings;
+import io.minitable.gateway.backup.Backups;
 import io.minitable.gateway.login.Login;
 import io.minitable.gateway.login.Security;
 import io.minitable.gateway.session.SessionRegistry;
@@ -46,6 +47,7 @@ public final class GatewayRole implements Role {
                 new Controllers(environment, cluster),
                 client,
                 new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill")),
+                new Backups(environment, cluster, client),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
                         settings.bytes("gateway.write_spool_disk", 16L << 30),

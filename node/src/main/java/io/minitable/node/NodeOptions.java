@@ -62,6 +62,9 @@ record NodeOptions(
         if (!roles.contains(RoleName.TABLET) && !roles.contains(RoleName.CONTROLLER)) {
             prefixesOfOthers.add("replication.");
         }
+        if (!roles.contains(RoleName.TABLET)) {
+            prefixesOfOthers.add("backup.");
+        }
         for (String setting : settings.unread()) {
             if (prefixesOfOthers.stream().noneMatch(setting::startsWith)) {
                 throw SqlState.CONFIGURATION_ERROR.error("there is no setting " + setting, "See docs/settings.md.");

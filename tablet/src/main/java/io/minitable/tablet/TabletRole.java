@@ -11,6 +11,7 @@ import io.minitable.rpc.Role;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablets;
+import io.minitable.tablet.backup.BackupService;
 import io.minitable.tablet.forward.Forwarder;
 import io.minitable.tablet.query.TabletQueryService;
 import io.minitable.tablet.replica.Abandonments;
@@ -87,6 +88,7 @@ public final class TabletRole implements Role {
                 new FileDisk(dataDir.resolve("log")),
                 store,
                 AsideFolder.at(dataDir.resolve("aside")));
+        BackupService.start(environment, cluster, role.tablets());
         TailService.start(environment, role.replicas);
         TabletQueryService.start(environment, role.tablets(), dataDir.resolve("query"));
         return role;

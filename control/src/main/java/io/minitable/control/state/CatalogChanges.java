@@ -50,6 +50,7 @@ final class CatalogChanges {
             case CREATE_ROLE -> createRole(change.getCreateRole());
             case ALTER_ROLE -> alterRole(change.getAlterRole());
             case DROP_ROLE -> store.setRoles(rolesWithout(change.getDropRole()).values());
+            case FINISH_RESTORE -> Restores.finish(change.getFinishRestore(), store, directory);
             case CHANGE_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown change to the catalog");
         }
         return 0;
@@ -66,6 +67,7 @@ final class CatalogChanges {
         TableDescriptor.Builder table = TableDescriptor.newBuilder()
                 .setId(store.nextId())
                 .setName(request.getName())
+                .setRestoringAs(request.getRestoringAs())
                 .setSchema(request.getSchema());
         List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());
         for (int shard = 0; shard < shardRanges.size(); shard++) {

@@ -27,7 +27,7 @@ public final class TableTablets {
     final Map<Long, Long> abandoned = new LinkedHashMap<>();
 
     private final long id;
-    private final String name;
+    String name;
     long predecessorId;
     boolean retired;
 

@@ -178,6 +178,10 @@ public final class TabletDirectory {
                         .setVersion(version)));
     }
 
+    void rename(long tableId, String name) {
+        table(tableId).orElseThrow().name = name;
+    }
+
     void retire(long tableId) {
         table(tableId).orElseThrow().retired = true;
         forgetSealedTables();

@@ -1,5 +1,6 @@
 package io.minitable.gateway.admin;
 
+import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.control.ControlClient;
@@ -17,11 +18,13 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Statement;
+import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,49 +45,55 @@ public final class Procedures {
     private static final Argument ACCEPT_LOSS = new Argument("accept_data_loss", PgType.BOOL);
 
     private static final Argument ACCEPT_EMPTY = new Argument("accept_empty", PgType.BOOL);
+    private static final Argument LOCATION = new Argument("location", PgType.TEXT);
     private static final Argument TABLE_ID = new Argument("table_id", PgType.INT8);
 
-    private static final Map<String, Procedure> PROCEDURES = new TreeMap<>(Map.of(
-            "create_sample",
-            new Procedure(List.of(TABLE, RATE, WAIT), Procedures::createSample),
-            "drop_sample",
-            new Procedure(
-                    List.of(TABLE, RATE),
-                    call -> call.controllers.dropSample(call.table().name(), Rate.parse(call.text(1)))),
-            "split_tablet",
-            new Procedure(
-                    List.of(TABLE, KEY),
-                    call -> call.controllers.splitTablet(call.table().name(), call.key())),
-            "split_shard",
-            new Procedure(List.of(TABLE, KEY), Procedures::splitShard),
-            "move_tablet",
-            new Procedure(
-                    List.of(TABLET, FROM_NODE, TO_NODE),
-                    call -> call.controllers.moveTablet(call.id(), call.text(1), call.text(2))),
-            "drain_node",
-            new Procedure(List.of(NODE), call -> call.controllers.drainNode(call.text(0))),
-            "undrain_node",
-            new Procedure(List.of(NODE), call -> call.controllers.undrainNode(call.text(0))),
-            "force_tablet",
-            new Procedure(List.of(TABLET, ACCEPT_LOSS, ACCEPT_EMPTY), Procedures::forceTablet),
-            "recover_table",
-            new Procedure(
-                    List.of(TABLE_ID, TABLE),
-                    call -> call.controllers.recoverTable(
-                            call.id(), StatementContext.userTable(Parser.parseName(call.text(1))))),
-            "discard_table",
-            new Procedure(List.of(TABLE_ID, ACCEPT_LOSS), Procedures::discardTable)));
+    private static final Map<String, Procedure> PROCEDURES = new TreeMap<>(Map.ofEntries(
+            entry("backup", new Procedure(List.of(LOCATION), 1, BackupCalls.COLUMNS, Procedures::backUp)),
+            entry("restore", new Procedure(List.of(LOCATION, TABLE), 1, BackupCalls.COLUMNS, Procedures::restore)),
+            entry("create_sample", change(List.of(TABLE, RATE, WAIT), Procedures::createSample)),
+            entry(
+                    "drop_sample",
+                    change(
+                            List.of(TABLE, RATE),
+                            call -> call.controllers.dropSample(call.table().name(), Rate.parse(call.text(1))))),
+            entry(
+                    "split_tablet",
+                    change(
+                            List.of(TABLE, KEY),
+                            call -> call.controllers.splitTablet(call.table().name(), call.key()))),
+            entry("split_shard", change(List.of(TABLE, KEY), Procedures::splitShard)),
+            entry(
+                    "move_tablet",
+                    change(
+                            List.of(TABLET, FROM_NODE, TO_NODE),
+                            call -> call.controllers.moveTablet(call.id(), call.text(1), call.text(2)))),
+            entry("drain_node", change(List.of(NODE), call -> call.controllers.drainNode(call.text(0)))),
+            entry("undrain_node", change(List.of(NODE), call -> call.controllers.undrainNode(call.text(0)))),
+            entry("force_tablet", change(List.of(TABLET, ACCEPT_LOSS, ACCEPT_EMPTY), Procedures::forceTablet)),
+            entry(
+                    "recover_table",
+                    change(
+                            List.of(TABLE_ID, TABLE),
+                            call -> call.controllers.recoverTable(
+                                    call.id(), StatementContext.userTable(Parser.parseName(call.text(1)))))),
+            entry("discard_table", change(List.of(TABLE_ID, ACCEPT_LOSS), Procedures::discardTable))));
 
     private record Argument(String name, PgType type) {}
 
-    private record Procedure(List<Argument> arguments, Function<Procedures, CompletableFuture<String>> body) {
-        /** The last argument is repeated for the further columns of a key, and flags may be left out. */
+    /** @param columns null if it returns no row */
+    private record Procedure(
+            List<Argument> arguments,
+            int required,
+            @Nullable List<Table.Field> columns,
+            Function<Procedures, Result> body) {
+        /** The last argument is repeated for the further columns of a key, and those not required may be left out. */
         List<Argument> argumentsFor(int count) {
             List<Argument> all = new ArrayList<>(arguments);
             while (all.size() < count && all.getLast().equals(KEY)) {
                 all.add(KEY);
             }
-            while (count < all.size() && all.getLast().type() == PgType.BOOL) {
+            while (Math.max(count, required) < all.size()) {
                 all.removeLast();
             }
             return all;
@@ -104,6 +113,16 @@ public final class Procedures {
         }
     }
 
+    /** A procedure that the controllers carry out. Its flags come last, and may be left out. */
+    private static Procedure change(List<Argument> arguments, Function<Procedures, CompletableFuture<String>> body) {
+        int required = (int)
+                arguments.stream().filter(each -> each.type() != PgType.BOOL).count();
+        return new Procedure(arguments, required, null, call -> {
+            call.context.awaitChange(body.apply(call));
+            return Result.done("CALL");
+        });
+    }
+
     public static Plan plan(Statement.Call call, Parameters parameters, StatementContext context) {
         Procedure procedure = SCHEMA.equals(call.procedure().schema())
                 ? PROCEDURES.get(call.procedure().name())
@@ -116,10 +135,9 @@ public final class Procedures {
         List<Argument> arguments = procedure.argumentsFor(call.arguments().size());
         BoundQuery bound = context.bindValues(
                 inOrder(call, arguments), arguments.stream().map(Argument::type).toList(), parameters);
-        return new Plan(bound.parameterTypes(), null, () -> {
+        return new Plan(bound.parameterTypes(), procedure.columns(), () -> {
             context.session().requireMayChange(Privilege.ADMIN, "CALL");
-            context.awaitChange(procedure.body().apply(new Procedures(context, context.values(bound))));
-            return Result.done("CALL");
+            return procedure.body().apply(new Procedures(context, context.values(bound)));
         });
     }
 
@@ -139,6 +157,14 @@ public final class Procedures {
                     "procedure " + call.procedure() + " takes the arguments " + String.join(", ", names));
         }
         return List.copyOf(byPosition.values());
+    }
+
+    private Result backUp() {
+        return BackupCalls.backUp(context, text(0));
+    }
+
+    private Result restore() {
+        return BackupCalls.restore(context, text(0), values.size() > 1 ? Optional.of(text(1)) : Optional.empty());
     }
 
     private CompletableFuture<String> createSample() {

@@ -1,6 +1,7 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.client.MinitableClient;
+import io.minitable.gateway.backup.Backups;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.sql.execute.QueryRunner;
 
@@ -14,6 +15,7 @@ public record Services(
         Controllers controllers,
         MinitableClient client,
         QueryRunner queries,
+        Backups backups,
         SpoolSpace spools,
         MemoryBudget memory,
         KeyLocks keyLocks,

@@ -27,8 +27,12 @@ public final class Snapshots {
     }
 
     public Snapshots(Environment environment) {
+        this(environment, environment.settings().duration("gateway.snapshot_lifetime", Duration.ofHours(1)));
+    }
+
+    public Snapshots(Environment environment, Duration lifetime) {
         this.leases = new Leases(environment);
-        this.lifetime = environment.settings().duration("gateway.snapshot_lifetime", Duration.ofHours(1));
+        this.lifetime = lifetime;
         this.retries = Counter.builder("minitable.gateway.snapshot.retries")
                 .description("Snapshots of the source begun again, as when a tablet split meanwhile")
                 .register(environment.meters());

@@ -37,6 +37,7 @@ final class EntryWrites {
     private final Map<Key, Draft> latest = new HashMap<>();
     private long heldBytes;
     private long last;
+    private boolean written;
 
     /**
      * A key's row after the mutations so far.
@@ -47,12 +48,19 @@ final class EntryWrites {
     @SuppressWarnings("ArrayRecordComponent") // Shared with a change, and never written to.
     private record Draft(long timestamp, byte @Nullable [] cells, boolean patchesStored) {}
 
-    EntryWrites(RowsBefore stored, KeyRange range, RetryRecords retries, long last, TabletCommand command) {
+    EntryWrites(
+            RowsBefore stored,
+            KeyRange range,
+            RetryRecords retries,
+            long last,
+            boolean written,
+            TabletCommand command) {
         this.stored = stored;
         this.range = range;
 
         this.retries = retries;
         this.last = last;
+        this.written = written;
         this.proposed = command.getProposedTimestamp();
         this.timestampBytes = command.getTimestampBytes() == 0 ? Long.MAX_VALUE : command.getTimestampBytes();
     }
@@ -60,6 +68,11 @@ final class EntryWrites {
     /** The tablet's timestamp after the requests so far. */
     long last() {
         return Math.max(last, proposed);
+    }
+
+    /** Whether the tablet has had a mutation other than RESTORE, in this entry or before it. */
+    boolean isWritten() {
+        return written;
     }
 
     /** In order. Only one that is captured is sure to have its row before. */
@@ -150,7 +163,8 @@ final class EntryWrites {
         long hash = key.hash();
         Draft pending = latest.get(key);
         StoredRow before = current(mutation, key, hash);
-        if (!holds(mutation, before)) {
+        written |= !Mutations.restores(mutation);
+        if (Mutations.restores(mutation) ? !mayRestore(mutation, hash, requestTimestamp) : !holds(mutation, before)) {
             return null;
         }
         // A key has at most one change at a timestamp.
@@ -177,13 +191,19 @@ final class EntryWrites {
                 .toByteArray();
     }
 
+    /** A server that was given up during a restore may send its rows long after the table has gone into service. */
+    private boolean mayRestore(Mutation mutation, long hash, long timestamp) {
+        long committed = mutation.getIfCommitTimestamp();
+        return !written && !stored.isCaptured(hash) && 0 < committed && committed < timestamp;
+    }
+
     private static boolean holds(Mutation mutation, @Nullable StoredRow before) {
         long expected = mutation.getIfCommitTimestamp();
         if (expected != 0 && (before == null || before.commitTimestamp() != expected)) {
             return false;
         }
         return switch (mutation.getKind()) {
-            case PUT, UPSERT, ERASE -> true;
+            case PUT, UPSERT, ERASE, RESTORE -> true;
             case INSERT -> before == null;
             case CHECK -> expected != 0 || before == null;
             case UPDATE, DELETE -> before != null;

@@ -17,6 +17,10 @@ public final class Mutations {
         return mutation.getKind() == Mutation.Kind.DELETE || mutation.getKind() == Mutation.Kind.ERASE;
     }
 
+    static boolean restores(Mutation mutation) {
+        return mutation.getKind() == Mutation.Kind.RESTORE;
+    }
+
     /** Whether its value is merged into the stored one. */
     static boolean isPatch(Mutation mutation) {
         return mutation.getKind() == Mutation.Kind.UPDATE || mutation.getKind() == Mutation.Kind.UPSERT;
@@ -27,12 +31,14 @@ public final class Mutations {
         ByteString value = isPatch(mutation) && before != null
                 ? RowValue.merge(UnsafeByteOperations.unsafeWrap(before.value()), mutation.getValue())
                 : mutation.getValue();
-        return removes(mutation) ? null : new StoredRow(key, timestamp, value.toByteArray());
+        long committed = restores(mutation) ? mutation.getIfCommitTimestamp() : timestamp;
+        return removes(mutation) ? null : new StoredRow(key, committed, value.toByteArray());
     }
 
     /** Whether it does the same whatever is stored. */
     static boolean isBlind(Mutation mutation) {
-        return (mutation.getKind() == Mutation.Kind.PUT || mutation.getKind() == Mutation.Kind.ERASE)
-                && mutation.getIfCommitTimestamp() == 0;
+        return restores(mutation)
+                || ((mutation.getKind() == Mutation.Kind.PUT || mutation.getKind() == Mutation.Kind.ERASE)
+                        && mutation.getIfCommitTimestamp() == 0);
     }
 }

@@ -44,7 +44,11 @@ public final class Overrun {
 
     /** The latest timestamp that a client has seen, which its write has to follow. */
     public static long carriedBy(WriteRequest write) {
-        return Math.max(write.getAfterTimestamp(), write.getFirstSentTimestamp());
+        long carried = Math.max(write.getAfterTimestamp(), write.getFirstSentTimestamp());
+        for (int i = 0; i < write.getMutationsCount() && Mutations.restores(write.getMutations(i)); i++) {
+            carried = Math.max(carried, write.getMutations(i).getIfCommitTimestamp());
+        }
+        return carried;
     }
 
     /** The highest timestamp at which the entry fixes a pin, or 0. A reader has carried it from another tablet. */

@@ -118,7 +118,7 @@ public final class Tablet {
         Formats.requireKnown(command.getFormatVersion(), "a log entry of tablet " + id());
         boolean branched = enterBranch(command.getBranchId());
         RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList());
-        EntryWrites writes = new EntryWrites(stored, range, retries, last, command);
+        EntryWrites writes = new EntryWrites(stored, range, retries, last, record.getWritten(), command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
         for (WriteRequest write : command.getWritesList()) {
             results.add(record.getSealed() ? new WriteResult.Refused(sealedError()) : writes.apply(write));
@@ -129,9 +129,14 @@ public final class Tablet {
         last = Math.max(writes.last(), Overrun.fixedBy(command));
         lastWrite = command.getWritesCount() > 0 ? last : lastWrite;
         overrun = Overrun.after(overrun, command, last);
+        boolean firstWritten = writes.isWritten() && !record.getWritten();
+        if (firstWritten) {
+            record = record.toBuilder().setWritten(true).build();
+        }
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
-        boolean recordChanged = branched || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
+        boolean recordChanged =
+                branched || firstWritten || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
         new ChangeWriter(store, before, stored, tail, watcher).write(writes, batch -> {
             if (recordChanged) {
                 saveRecord(batch);

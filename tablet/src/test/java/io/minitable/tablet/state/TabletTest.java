@@ -72,6 +72,39 @@ class TabletTest {
         assertThat(driver.valueOf(3)).isEqualTo(value("a"));
     }
 
+    private static Mutation restore(long key, String text, long commitTimestamp) {
+        return mutation(Mutation.Kind.RESTORE, key, value(text)).toBuilder()
+                .setIfCommitTimestamp(commitTimestamp)
+                .build();
+    }
+
+    @Test
+    void aRestoredRowKeepsItsTimestampAndLaterWritesAreAboveIt() {
+        assertThat(driver.write(10, request(1, 1, restore(1, "a", 700), restore(2, "b", 5))))
+                .containsOnly(701L);
+        assertThat(tablet.get(key(1)).commitTimestamp()).isEqualTo(700);
+        assertThat(tablet.get(key(2)).commitTimestamp()).isEqualTo(5);
+        assertThat(driver.write(10, request(1, 2, put(1, "c")))).containsExactly(702L);
+    }
+
+    @Test
+    void aLateRestoreUndoesNoWriteEvenAfterASplit() {
+        driver.write(10, request(1, 1, restore(1, "old", 5), restore(9, "old", 5)));
+        assertThat(driver.write(20, request(2, 1, put(1, "new"), delete(9), restore(1, "old", 5))))
+                .containsExactly(20L, 20L, 0L);
+        TabletDriver right = driver.split(77, 5);
+        assertThat(driver.write(30, request(3, 1, restore(1, "old", 5)))).containsExactly(0L);
+        assertThat(right.write(30, request(3, 2, restore(9, "old", 5)))).containsExactly(0L);
+        assertThat(driver.valueOf(1)).isEqualTo(value("new"));
+        assertThat(right.valueOf(9)).isNull();
+    }
+
+    @Test
+    void aLateRestoreDoesNotReachTheSamples() {
+        driver.capture(1, -1L);
+        assertThat(driver.write(10, request(1, 1, restore(1, "a", 5)))).containsExactly(0L);
+    }
+
     @Test
     void aWriteCommitsAboveTheLatestTimestampOfItsConnection() {
         assertThat(driver.write(

@@ -1,0 +1,186 @@
+package io.minitable.acceptance.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
+import io.minitable.node.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup is of one timestamp, whatever happens to the cluster while it is written. */
+class BackupUnderLoadTest {
+    @TempDir
+    private static Path folder;
+
+    private static Minio minio;
+    private static TestCluster source;
+    private static TestCluster target;
+
+    @BeforeAll
+    static void start() throws IOException {
+        minio = new Minio(Files.createDirectory(folder.resolve("minio")));
+        Map<String, String> settings = new HashMap<>(minio.settings());
+        settings.put("backup.locations", folder.resolve("backups") + ", " + Minio.BUCKET + "/nightly");
+        // So slow that the faults fall within the backup.
+        settings.put("backup.bytes_per_second", "32kB");
+        settings.put("gateway.backup_part_bytes", "32kB");
+        settings.put("controller.balance", "off");
+        source = TestCluster.start(4, 1, settings);
+        target = TestCluster.start(2, 1, settings);
+    }
+
+    @AfterEach
+    void dropTables() throws SQLException {
+        source.execute("DROP TABLE IF EXISTS docs, doomed", "DROP ROLE IF EXISTS ann");
+        target.execute("DROP TABLE IF EXISTS docs, doomed", "DROP ROLE IF EXISTS ann");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        source.close();
+        target.close();
+        minio.close();
+    }
+
+    @Test
+    void aBackupInAFolderEqualsTheHistoryAtItsTimestamp() throws Exception {
+        backUpThroughFaultsAndRestore(folder.resolve("backups/monday").toString());
+    }
+
+    @Test
+    void aBackupInS3EqualsTheHistoryAtItsTimestamp() throws Exception {
+        assumeTrue(Minio.isInstalled(), "run .ci/install-minio");
+        backUpThroughFaultsAndRestore(Minio.BUCKET + "/nightly/monday");
+    }
+
+    private static void backUpThroughFaultsAndRestore(String location) throws Exception {
+        source.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, body text) WITH (tablet_splits = '{5000,10000,15000}')",
+                "CREATE TABLE doomed (id int PRIMARY KEY, body text)",
+                "INSERT INTO doomed SELECT n, repeat('x', 100) FROM generate_series(1, 2000) n",
+                "CREATE ROLE ann LOGIN PASSWORD 'hers'");
+        source.createSamples("docs", "10%");
+        Churn churn = new Churn(source, "docs");
+        long timestamp;
+        try (churn) {
+            await().atMost(TestCluster.PATIENCE).until(() -> churn.commits() > Churn.KEYS + 1000);
+            Future<String> backup = inBackground(() -> source.value("CALL minitable.backup('" + location + "')"));
+            awaitRowsWritten();
+            disturb(backup);
+            timestamp = Long.parseLong(backup.get());
+        }
+        source.restart();
+        assertThat(churn.rowsAt(timestamp)).isNotEqualTo(churn.rowsAt(Long.MAX_VALUE));
+        assertThat(assertThrows(SQLException.class, () -> source.execute("CALL minitable.backup('" + location + "')"))
+                        .getSQLState())
+                .isEqualTo("58P02");
+
+        assertThat(target.value("CALL minitable.restore('" + location + "')")).isEqualTo(Long.toString(timestamp));
+
+        assertThat(target.query("SELECT *, _commit_ts FROM docs ORDER BY id")).isEqualTo(churn.rowsAt(timestamp));
+        assertThat(target.value("SELECT count(*) FROM doomed")).isEqualTo("2000");
+        assertThat(target.query("SELECT * FROM minitable.users")).contains(List.of("ann", "analyst", "t"));
+        await().atMost(TestCluster.PATIENCE)
+                .untilAsserted(() -> assertThat(target.query("SELECT table_name, rate, state FROM minitable.samples"))
+                        .containsExactly(List.of("docs", "10%", "ready")));
+        assertThat(target.query("SELECT rows_checked > 1000, mismatches FROM minitable.audit('docs')"))
+                .containsExactly(List.of("t", "0"));
+    }
+
+    static <T> Future<T> inBackground(Callable<T> work) {
+        FutureTask<T> task = new FutureTask<>(work);
+        Thread.startVirtualThread(task);
+        return task;
+    }
+
+    /** Asks the gateway that does not run the backup. */
+    private static void awaitRowsWritten() throws SQLException {
+        try (Connection other = source.connect(1, "minitable")) {
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> !TestCluster.query(other, "SELECT 1 FROM minitable.backup_jobs WHERE rows > 0")
+                            .isEmpty());
+        }
+    }
+
+    private static void disturb(Future<String> backup) throws SQLException {
+        source.execute(
+                "ALTER TABLE docs ADD COLUMN late int DEFAULT 7",
+                "DROP TABLE doomed",
+                "CALL minitable.split_tablet('docs', '7500')");
+        List<String> last = source.query(
+                        "SELECT tablet_id, leader, replicas FROM minitable.tablets WHERE table_name = 'docs'")
+                .getLast();
+        LocalNode spare = source.nodes(RoleName.TABLET).stream()
+                .filter(node -> !last.get(2).contains(node.name()))
+                .findAny()
+                .orElseThrow();
+        source.execute("CALL minitable.move_tablet(%s, '%s', '%s')".formatted(last.get(0), last.get(1), spare.name()));
+        source.kill(source.node(source.value("SELECT leader FROM minitable.tablets WHERE table_name = 'docs'")));
+        assertThat(backup).as("the backup, after the faults").isNotDone();
+    }
+
+    @Test
+    void aCancelledBackupLeavesNoFilesAndCannotBeRestored() throws Exception {
+        source.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, body text)",
+                "INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(1, 5000) n");
+        Path location = folder.resolve("backups/cancelled");
+        String restore = "CALL minitable.restore('" + location + "')";
+        try (Connection connection = source.connect();
+                Statement statement = connection.createStatement()) {
+            Future<Boolean> backup = inBackground(() -> statement.execute("CALL minitable.backup('" + location + "')"));
+            awaitRowsWritten();
+            assertThat((Throwable) assertThrows(SQLException.class, () -> target.execute(restore)))
+                    .hasMessageContaining("no finished backup");
+            statement.cancel();
+            assertThat(assertThrows(ExecutionException.class, backup::get)).hasMessageContaining("canceling statement");
+        }
+        try (Stream<Path> files = Files.list(location)) {
+            assertThat(files).isEmpty();
+        }
+        assertThat(source.query("SELECT * FROM minitable.backup_jobs")).isEmpty();
+    }
+
+    @Test
+    void aWrongSecretIsReportedWithoutBeingShown() throws Exception {
+        assumeTrue(Minio.isInstalled(), "run .ci/install-minio");
+        String wrong = "a-wrong-secret";
+        minio.giveNodesTheSecret(wrong);
+        try {
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat((Throwable) assertThrows(
+                                    SQLException.class,
+                                    () -> target.execute("CALL minitable.restore('" + Minio.BUCKET + "/nightly/x')")))
+                            .hasMessageContaining("403 SignatureDoesNotMatch")
+                            .hasMessageNotContaining(wrong));
+        } finally {
+            minio.giveNodesTheSecret(Minio.SECRET);
+        }
+        try (Stream<Path> logs = Files.list(target.local().dir().resolve("logs"))) {
+            assertThat(logs)
+                    .isNotEmpty()
+                    .allSatisfy(log -> assertThat(log).content().doesNotContain(wrong, Minio.SECRET));
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package io.minitable.acceptance.backup;
+
+import static io.minitable.acceptance.backup.BackupUnderLoadTest.inBackground;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.google.protobuf.ByteString;
+import io.minitable.acceptance.Program;
+import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
+import io.minitable.node.local.LocalNode;
+import io.minitable.protocol.BackupManifest;
+import io.minitable.tablet.backup.ManifestFormat;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore brings back all of a table or nothing. Each test has a cluster with no tables, and its own copy of one backup. */
+class RestoreTest {
+    private static final String ROWS = "SELECT *, _commit_ts FROM docs ORDER BY id";
+
+    @TempDir
+    private static Path folder;
+
+    private static TestCluster cluster;
+    private static List<List<String>> rows;
+
+    private Path backup;
+    private Future<Boolean> running;
+
+    @BeforeAll
+    static void backUp() throws SQLException {
+        cluster = TestCluster.start(
+                3, 1, Map.of("backup.locations", folder.toString(), "gateway.backup_part_bytes", "32kB"));
+        cluster.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, body text NOT NULL)",
+                "INSERT INTO docs SELECT n, md5(n::text) FROM generate_series(1, 5000) n",
+                "ALTER TABLE docs ADD COLUMN status int DEFAULT 200",
+                "CREATE TABLE \"No Rows\" (id int PRIMARY KEY)",
+                "CALL minitable.create_sample('docs', '10%')");
+        rows = cluster.query(ROWS);
+        cluster.execute("CALL minitable.backup('" + folder.resolve("original") + "')", "DROP TABLE docs, \"No Rows\"");
+    }
+
+    @BeforeEach
+    void copyTheBackup() throws IOException {
+        backup = Files.createTempDirectory(folder, "copy").resolve("backup");
+        TestCluster.copyTree(folder.resolve("original"), backup);
+    }
+
+    @AfterEach
+    void dropTables() throws SQLException {
+        cluster.execute("DROP TABLE IF EXISTS docs, \"No Rows\", other");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private String restore() {
+        return "CALL minitable.restore('" + backup + "')";
+    }
+
+    private String restore(String table) {
+        return "CALL minitable.restore('%s', table_name => '%s')".formatted(backup, table);
+    }
+
+    private static void refuses(String sqlState, String sql) {
+        SQLException error = assertThrows(SQLException.class, () -> cluster.execute(sql));
+        assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(sqlState);
+    }
+
+    private static List<String> tables() throws SQLException {
+        return cluster.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public'").stream()
+                .map(List::getFirst)
+                .toList();
+    }
+
+    private Path aPart() throws IOException {
+        try (Stream<Path> files = Files.walk(backup)) {
+            return files.filter(file -> file.toString().endsWith(".zst"))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    @Test
+    void aDroppedTableIsRestoredByNameBesideOthers() throws Exception {
+        cluster.execute("CREATE TABLE other (id int PRIMARY KEY)");
+        refuses("55000", restore());
+        refuses("42P01", restore("other"));
+        cluster.execute(restore("docs"));
+        assertThat(tables()).containsExactlyInAnyOrder("docs", "other");
+        assertThat(cluster.query(ROWS)).isEqualTo(rows);
+        assertThat(cluster.query("SELECT table_name, rate FROM minitable.samples"))
+                .containsExactly(List.of("docs", "10%"));
+        assertThat(cluster.query("SELECT table_name FROM minitable.tablets WHERE state <> 'sealing'"))
+                .containsOnly(List.of("docs"), List.of("other"));
+        refuses("42P07", restore("docs"));
+        refuses("23502", "INSERT INTO docs (id) VALUES (0)");
+        cluster.execute(restore("public.\"No Rows\""));
+        assertThat(cluster.value("SELECT count(*) FROM \"No Rows\"")).isEqualTo("0");
+    }
+
+    @Test
+    void aFileThatIsChangedCutShortOrMissingIsRefusedAndLeavesNoTable() throws Exception {
+        Path manifest = backup.resolve("manifest");
+        for (Path file : List.of(aPart(), manifest)) {
+            byte[] whole = Files.readAllBytes(file);
+            byte[] changed = whole.clone();
+            changed[whole.length / 2] ^= 1;
+            for (byte[] content : List.of(changed, Arrays.copyOf(whole, whole.length - 1), new byte[0])) {
+                Files.write(file, content);
+                refuses("XX001", restore());
+                assertThat(tables()).isEmpty();
+            }
+            Files.delete(file);
+            refuses(file.equals(manifest) ? "58P01" : "XX001", restore());
+            assertThat(tables()).isEmpty();
+            Files.write(file, whole);
+        }
+        cluster.execute(restore());
+        assertThat(cluster.query(ROWS)).isEqualTo(rows);
+    }
+
+    /** Starts a restore in which one server finds a pipe in the place of a part, and waits until the result is closed. */
+    private OutputStream stallRestore(Statement statement) throws Exception {
+        Path part = aPart();
+        Path real = Files.move(part, backup.resolve("real"));
+        Program.start(folder, Map.of(), "mkfifo", part.toString()).awaitExit(0);
+        running = inBackground(() -> statement.execute(restore()));
+        OutputStream pipe =
+                inBackground(() -> Files.newOutputStream(part)).get(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        Files.move(real, part, StandardCopyOption.ATOMIC_MOVE);
+        return pipe;
+    }
+
+    @Test
+    void aCancelledRestoreLeavesNoTable() throws Exception {
+        try (Connection connection = cluster.connect();
+                Statement statement = connection.createStatement();
+                OutputStream _ = stallRestore(statement)) {
+            refuses("42P01", "SELECT * FROM docs");
+            statement.cancel();
+            assertThat(assertThrows(ExecutionException.class, running::get))
+                    .hasMessageContaining("canceling statement");
+        }
+        assertThat(tables()).isEmpty();
+    }
+
+    @Test
+    void aRestoreWhoseGatewayDiesLeavesNoTableUnderItsNameAndCanBeRepeated() throws Exception {
+        try (Connection connection = cluster.connect(1, "minitable");
+                OutputStream _ = stallRestore(connection.createStatement())) {
+            cluster.kill(cluster.node("gateway-2"));
+            assertThrows(ExecutionException.class, running::get);
+        }
+        assertThat(tables()).hasSize(2).allMatch(name -> name.startsWith("unfinished_restore_"));
+        assertThat(cluster.query("CALL minitable.backup('" + backup + "-again')")
+                        .getFirst()
+                        .get(1))
+                .as("tables in a backup")
+                .isEqualTo("0");
+        cluster.execute(restore());
+        assertThat(tables()).containsExactlyInAnyOrder("docs", "No Rows");
+        assertThat(cluster.query(ROWS)).isEqualTo(rows);
+        cluster.restart();
+    }
+
+    @Test
+    void aRestoreSurvivesTheServerThatIsLoadingAPart() throws Exception {
+        try (Connection connection = cluster.connect();
+                OutputStream _ = stallRestore(connection.createStatement())) {
+            cluster.kill(await().atMost(TestCluster.PATIENCE)
+                    .ignoreExceptions()
+                    .until(this::serverAtThePipe, server -> true));
+            running.get();
+        }
+        assertThat(cluster.query(ROWS)).isEqualTo(rows);
+        cluster.restart();
+    }
+
+    private LocalNode serverAtThePipe() throws IOException {
+        for (LocalNode node : cluster.nodes(RoleName.TABLET)) {
+            try (Stream<Path> open =
+                    Files.list(Path.of("/proc/" + node.process().orElseThrow().pid(), "fd"))) {
+                for (Path descriptor : open.toList()) {
+                    if (Files.readSymbolicLink(descriptor).toString().endsWith(".zst (deleted)")) {
+                        return node;
+                    }
+                }
+            }
+        }
+        throw new IOException("no server has the pipe open");
+    }
+
+    @Test
+    void timeDoesNotGoBackAfterABackupFromAClockThatWasAhead() throws Exception {
+        Path file = backup.resolve("manifest");
+        BackupManifest manifest = ManifestFormat.decode(ByteString.copyFrom(Files.readAllBytes(file)));
+        long ahead = manifest.getTimestamp() + Duration.ofHours(3).toNanos() / 1000;
+        Files.write(
+                file,
+                ManifestFormat.encode(manifest.toBuilder().setTimestamp(ahead).build())
+                        .toByteArray());
+        cluster.execute(restore(), "INSERT INTO \"No Rows\" VALUES (1)");
+        assertThat(cluster.query(ROWS)).isEqualTo(rows);
+        assertThat(Long.parseLong(cluster.value("SELECT _commit_ts FROM \"No Rows\"")))
+                .isGreaterThan(ahead);
+    }
+
+    @Test
+    void onlyAnAdminMayCallAndOnlyUnderTheAllowedLocations() throws Exception {
+        cluster.execute("CREATE ROLE wes LOGIN", "GRANT writer TO wes");
+        try (Connection writer = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + cluster.sqlPort() + "/minitable", "wes", "")) {
+            for (String call : List.of(restore(), "CALL minitable.backup('" + folder.resolve("his") + "')")) {
+                assertThat((Throwable) assertThrows(SQLException.class, () -> TestCluster.query(writer, call)))
+                        .hasMessageContaining("permission denied");
+            }
+        }
+        refuses("42501", "CALL minitable.backup('" + folder + "-beside')");
+        refuses("42501", "CALL minitable.restore('" + folder + "-beside')");
+        refuses("22023", "CALL minitable.backup('" + folder + "/../beside')");
+        refuses("58P02", "CALL minitable.backup('" + backup + "')");
+    }
+}

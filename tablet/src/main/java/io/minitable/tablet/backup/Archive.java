@@ -1,0 +1,21 @@
+package io.minitable.tablet.backup;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+
+/** The files at one location. A name is relative to it, with at most one folder. Every method blocks. */
+interface Archive {
+    boolean exists(String name);
+
+    /** The file, or as much of its start as the limit allows. */
+    Optional<ByteString> read(String name, int maxBytes);
+
+    /** Makes the file durably, whole or not at all. Returns false, and changes nothing, if the name is taken. */
+    boolean create(String name, ByteString content);
+
+    /** Has to come before the folder's first file. */
+    void createFolder(String name);
+
+    /** Deletes the folder, if it exists, with its files. */
+    void deleteFolder(String name);
+}

@@ -1,0 +1,125 @@
+package io.minitable.tablet.backup;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.minitable.core.DurableFiles;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A folder that the tablet servers share. Only their user may read its files. */
+final class FolderArchive implements Archive {
+    private final Path folder;
+    private final List<Path> allowed;
+
+    private interface Action<T> {
+        T on(Path path) throws IOException;
+    }
+
+    /** Fails with 42501 unless the folder, with its links followed, is under one of those allowed. */
+    FolderArchive(Path folder, List<Path> allowed) {
+        this.folder = folder;
+        this.allowed = allowed;
+        var _ = confined(folder);
+    }
+
+    private Path confined(Path path) {
+        return withoutLinks(path)
+                .filter(real -> allowed.stream()
+                        .flatMap(root -> withoutLinks(root).stream())
+                        .anyMatch(real::startsWith))
+                .orElseThrow(() -> Locations.notAllowed(path.toString()));
+    }
+
+    /** The end of the path need not exist. Empty if a link in it leads nowhere. */
+    private static Optional<Path> withoutLinks(Path path) {
+        Path existing = path;
+        while (!Files.exists(existing, LinkOption.NOFOLLOW_LINKS)) {
+            existing = Objects.requireNonNull(existing.getParent());
+        }
+        try {
+            return Optional.of(existing.toRealPath().resolve(existing.relativize(path)));
+        } catch (IOException unresolved) {
+            return Optional.empty();
+        }
+    }
+
+    private <T> T use(String verb, String name, Action<T> action) {
+        Path path = folder.resolve(name);
+        try {
+            return action.on(confined(path));
+        } catch (IOException failure) {
+            // The message of a file system's exception is often only the path.
+            SqlState state = MinitableException.comesFromFullDisk(failure) ? SqlState.DISK_FULL : SqlState.IO_ERROR;
+            throw state.error("could not %s \"%s\": %s".formatted(verb, path, failure));
+        }
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return use("find", name, Files::exists);
+    }
+
+    @Override
+    public Optional<ByteString> read(String name, int maxBytes) {
+        return use("read", name, file -> {
+            try (InputStream content = Files.newInputStream(file)) {
+                return Optional.of(UnsafeByteOperations.unsafeWrap(content.readNBytes(maxBytes)));
+            } catch (NoSuchFileException missing) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public boolean create(String name, ByteString content) {
+        return use("write", name, file -> {
+            Path draft = Files.createTempFile(Objects.requireNonNull(file.getParent()), "", DurableFiles.DRAFT_SUFFIX);
+            try {
+                try (OutputStream out = Files.newOutputStream(draft)) {
+                    content.writeTo(out);
+                }
+                DurableFiles.sync(draft);
+                // A rename would replace what is there.
+                Files.createLink(file, draft);
+                return true;
+            } catch (FileAlreadyExistsException taken) {
+                return false;
+            } finally {
+                Files.deleteIfExists(draft);
+                // Also if the name was taken, as its maker may have died before this step.
+                DurableFiles.sync(Objects.requireNonNull(file.getParent()));
+            }
+        });
+    }
+
+    @Override
+    public void createFolder(String name) {
+        var _ = use("make", name, DurableFiles::createFolders);
+    }
+
+    @Override
+    public void deleteFolder(String name) {
+        var _ = use("delete", name, parts -> {
+            if (Files.exists(parts)) {
+                try (Stream<Path> files = Files.list(parts)) {
+                    for (Path file : files.toList()) {
+                        Files.deleteIfExists(file);
+                    }
+                }
+            }
+            return Files.deleteIfExists(parts);
+        });
+    }
+}

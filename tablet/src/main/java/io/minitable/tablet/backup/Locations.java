@@ -1,0 +1,69 @@
+package io.minitable.tablet.backup;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** The places where this node's operator lets backups be. Any thread may use it. */
+final class Locations {
+    private static final String FORMS = "an absolute folder or s3://bucket/prefix, without \"..\"";
+
+    private final List<Path> folders = new ArrayList<>();
+    private final List<S3Path> prefixes = new ArrayList<>();
+    private final Supplier<S3Client> s3;
+
+    Locations(Settings settings) {
+        for (String root :
+                Splitter.on(',').trimResults().omitEmptyStrings().split(settings.text("backup.locations", ""))) {
+            S3Path.parse(root)
+                    .ifPresentOrElse(
+                            prefixes::add,
+                            () -> folders.add(folder(root)
+                                    .orElseThrow(() -> SqlState.CONFIGURATION_ERROR.error(
+                                            "each of backup.locations must be " + FORMS))));
+        }
+        S3Settings s3Settings = S3Settings.read(settings);
+        s3 = Suppliers.memoize(() -> S3Clients.create(s3Settings));
+    }
+
+    /** Fails with 42501 unless the location is allowed. One that is malformed is not quoted, as it may hold a password. */
+    Archive open(String location) {
+        Optional<S3Path> prefix = S3Path.parse(location);
+        if (prefix.isEmpty()) {
+            return new FolderArchive(
+                    folder(location)
+                            .orElseThrow(() ->
+                                    SqlState.INVALID_PARAMETER_VALUE.error("a backup's location must be " + FORMS)),
+                    folders);
+        }
+        if (prefixes.stream().noneMatch(prefix.get()::isUnder)) {
+            throw notAllowed(location);
+        }
+        return new S3Archive(s3.get(), prefix.get());
+    }
+
+    private static Optional<Path> folder(String text) {
+        try {
+            return Optional.of(Path.of(text))
+                    .filter(path -> path.isAbsolute() && !(text + "/").contains("/../"))
+                    .map(Path::normalize);
+        } catch (InvalidPathException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    static MinitableException notAllowed(String location) {
+        return SqlState.INSUFFICIENT_PRIVILEGE.error(
+                "\"" + location + "\" is not under backup.locations",
+                "That setting of the tablet servers lists the folders and S3 prefixes that backups may use.");
+    }
+}

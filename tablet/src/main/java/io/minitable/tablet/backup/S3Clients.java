@@ -1,0 +1,91 @@
+package io.minitable.tablet.backup;
+
+import io.minitable.core.SqlState;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/**
+ * Makes a client that contacts only the endpoint that the operator has named. Left to itself, the SDK would ask the
+ * instance's metadata address for a region and for credentials, and take Amazon for the endpoint.
+ */
+final class S3Clients {
+    private static final Pattern ENDPOINT = Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?");
+    private static final int MAX_ATTEMPTS = 8;
+
+    private S3Clients() {}
+
+    static S3Client create(S3Settings settings) {
+        String endpoint = given(settings.endpoint(), "endpoint_url", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+                .filter(ENDPOINT.asMatchPredicate())
+                .orElseThrow(() -> SqlState.CONFIGURATION_ERROR.error(
+                        "the tablet servers have no S3 endpoint of the form https://host or https://host:port",
+                        "Give them the setting backup.s3.endpoint."));
+        return S3Client.builder()
+                .endpointOverride(URI.create(endpoint))
+                .region(given(settings.region(), "region", "AWS_REGION", "AWS_DEFAULT_REGION")
+                        .map(Region::of)
+                        .orElse(Region.US_EAST_1))
+                .credentialsProvider(withoutDetails(credentials(settings)))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .forcePathStyle(settings.pathStyle())
+                // Many compatible servers refuse the newer checksums, and the manifest has its own.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .overrideConfiguration(options -> options.retryStrategy(retries -> retries.maxAttempts(MAX_ATTEMPTS)))
+                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .build();
+    }
+
+    /** The node's setting, or else an environment variable, or else a property of the user's AWS profile. */
+    private static Optional<String> given(String setting, String property, String... variables) {
+        return Stream.concat(Stream.of(setting), Stream.of(variables).<@Nullable String>map(System::getenv))
+                .map(value -> Objects.requireNonNullElse(value, ""))
+                .filter(value -> !value.isEmpty())
+                .findFirst()
+                .or(() -> ProfileFile.defaultProfileFile()
+                        .profile(ProfileFileSystemSetting.AWS_PROFILE.getStringValueOrThrow())
+                        .flatMap(profile -> profile.property(property)));
+    }
+
+    private static AwsCredentialsProvider credentials(S3Settings settings) {
+        if (settings.credentialsFile().isEmpty()) {
+            return AwsCredentialsProviderChain.of(
+                    EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create());
+        }
+        return ProfileCredentialsProvider.builder()
+                .profileFile(ProfileFileSupplier.reloadWhenModified(
+                        Path.of(settings.credentialsFile()), ProfileFile.Type.CREDENTIALS))
+                .build();
+    }
+
+    /** The SDK's reasons describe the files and the programs that hold secrets. */
+    private static AwsCredentialsProvider withoutDetails(AwsCredentialsProvider provider) {
+        return () -> {
+            try {
+                return provider.resolveCredentials();
+            } catch (RuntimeException failure) {
+                throw SqlState.CONFIGURATION_ERROR.error(
+                        "the tablet servers have no S3 credentials that they can read",
+                        "Check backup.s3.credentials_file, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.");
+            }
+        };
+    }
+}
