@@ -319,17 +319,19 @@ class SameAsPostgresTest {
             select %s from mixed;                        length(repeat('x', 60000 - id - %d))
             select %s from mixed;                        length(lpad(t, 60000 - %d))
             select %s from mixed;                        length(replace('aaaaaa' || id + %d, 'a', repeat('b', 9000)))
-            select %s;                                   (select count(*) from generate_series(0.5, 400000 - %d))
+            select %s;                                   (select count(*) from generate_series(0.5, 120000 - %d))
             delete from mixed where 0 > greatest(%s) returning id; length(repeat('x', 60000 - id - %d))
             """)
-    void callsThatBuildLargeValuesShareOneLimit(String statement, String call) throws SQLException {
+    void manyCallsMayEachBuildALargeValue(String statement, String call) throws SQLException {
         List<String> queries = Stream.of(2, 40)
                 .map(calls -> statement.formatted(IntStream.range(0, calls)
                         .mapToObj(number -> call.formatted(number))
                         .collect(Collectors.joining(", "))))
                 .toList();
-        assertThat(ask(Reading.SOURCE, queries).map(outcome -> outcome.actual.state()))
-                .containsExactly("00000", "54000");
+        assertThat(ask(Reading.SOURCE, queries)).allSatisfy(outcome -> {
+            assertThat(outcome.actual.state()).isEqualTo("00000");
+            assertThat(outcome.difference()).isEmpty();
+        });
     }
 
     @Test

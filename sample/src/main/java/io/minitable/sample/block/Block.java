@@ -1,6 +1,6 @@
 package io.minitable.sample.block;
 
-import static io.minitable.sample.block.ColumnLayout.INT;
+import static io.minitable.sample.block.Bytes.INT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +11,6 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.BlockFooter;
 import io.minitable.protocol.BlockSection;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -142,7 +141,7 @@ public final class Block {
         int dictionary = section.getDictionary();
         return parse(
                 columnId,
-                ColumnLayout.of(stored),
+                ColumnLayout.of(Bytes.of(stored)),
                 dictionary == 0 ? null : shard.dictionaries().get(dictionary));
     }
 
@@ -157,7 +156,7 @@ public final class Block {
 
     private BlockColumn defaultColumn(int columnId) {
         byte[] constant = ColumnBuilder.constant(shard.schema().columns().get(columnId), rowCount());
-        return parse(columnId, ColumnLayout.of(constant, Arena.ofAuto()), shard.defaultOf(columnId));
+        return parse(columnId, ColumnLayout.of(constant), shard.defaultOf(columnId));
     }
 
     /** How many columns the table had when the block was made. */

@@ -1,7 +1,5 @@
 package io.minitable.sample.block;
 
-import java.lang.foreign.SegmentAllocator;
-
 /**
  * Values as their codes in a dictionary. A column's blocks mostly share one, but not always: it is renewed when most of
  * its entries are out of use, and rows from before {@code ADD COLUMN} have one for the default. Codes are in no order of
@@ -9,9 +7,9 @@ import java.lang.foreign.SegmentAllocator;
  */
 public record CodedColumn(IntegerColumn codes, Dictionary dictionary) implements BytesColumn {
     /** A column of these values, which are added to the dictionary if it lacks them. */
-    public static CodedColumn of(ByteValues values, Dictionary dictionary, SegmentAllocator memory) {
+    public static CodedColumn of(ByteValues values, Dictionary dictionary) {
         return new CodedColumn(
-                IntegerColumn.of(dictionary.addAll(values), values.nulls, values.rowCount(), memory), dictionary);
+                IntegerColumn.of(dictionary.addAll(values), values.nulls, values.rowCount()), dictionary);
     }
 
     @Override

@@ -1,8 +1,5 @@
 package io.minitable.sample.block;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SegmentAllocator;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -11,31 +8,26 @@ import org.jspecify.annotations.Nullable;
  * The bytes of a column, in memory as on disk: its rows, its NULLs and the width of a value in four bytes each, four of
  * padding, its least and greatest value in eight each, a bitmap if any row is NULL, and then the values.
  */
-record ColumnLayout(int rowCount, int width, long min, long max, Nulls nulls, MemorySegment values, long sizeBytes) {
-    static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+record ColumnLayout(int rowCount, int width, long min, long max, Nulls nulls, Bytes values, long sizeBytes) {
 
     private static final int HEADER_BYTES = 32;
 
-    static ColumnLayout of(MemorySegment bytes) {
-        int rowCount = bytes.get(INT, 0);
-        int nullCount = bytes.get(INT, 4);
-        long bitmapBytes = bitmapBytes(rowCount, nullCount);
+    static ColumnLayout of(Bytes bytes) {
+        int rowCount = bytes.getInt(0);
+        int nullCount = bytes.getInt(4);
+        int bitmapBytes = bitmapBytes(rowCount, nullCount);
         return new ColumnLayout(
                 rowCount,
-                bytes.get(INT, 8),
-                bytes.get(LONG, 16),
-                bytes.get(LONG, 24),
-                new Nulls(bytes.asSlice(HEADER_BYTES, bitmapBytes), nullCount),
-                bytes.asSlice(HEADER_BYTES + bitmapBytes),
-                bytes.byteSize());
+                bytes.getInt(8),
+                bytes.getLong(16),
+                bytes.getLong(24),
+                new Nulls(bytes.slice(HEADER_BYTES, bitmapBytes), nullCount),
+                bytes.from(HEADER_BYTES + bitmapBytes),
+                bytes.size());
     }
 
-    static ColumnLayout of(byte[] bytes, SegmentAllocator memory) {
-        MemorySegment copy = memory.allocate(bytes.length, Long.BYTES);
-        MemorySegment.copy(bytes, 0, copy, ValueLayout.JAVA_BYTE, 0, bytes.length);
-        return of(copy);
+    static ColumnLayout of(byte[] bytes) {
+        return of(Bytes.of(bytes));
     }
 
     /** A buffer with all but the values written, and room for exactly those. */

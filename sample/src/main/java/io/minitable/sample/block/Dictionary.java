@@ -1,13 +1,9 @@
 package io.minitable.sample.block;
 
-import static io.minitable.sample.block.ColumnLayout.INT;
-import static io.minitable.sample.block.ColumnLayout.LONG;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.lang.foreign.MemorySegment;
+import com.google.common.primitives.Ints;
+import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -15,35 +11,33 @@ import java.util.concurrent.atomic.AtomicLong;
  * true. It may hold values that no visible row has. Any thread may use it, and reading an entry takes no lock.
  */
 public final class Dictionary {
-    private static final Hasher128 XXH3 = Hashing.xxh3_128();
+    private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
     private static final AtomicLong LAST_ID = new AtomicLong();
-
-    /** The two halves of the fingerprint, then the offset and the length of the bytes. */
-    private static final int ENTRY_BYTES = 24;
-
     private static final int FIRST_ENTRIES = 8;
 
     private final long id = LAST_ID.incrementAndGet();
     private final Memory memory;
-    private volatile MemorySegment entries;
-    private volatile MemorySegment bytes;
+
+    /** Where each entry starts in {@link #bytes}, and where the last one ends. */
+    private volatile Bytes starts;
+
+    private volatile Bytes bytes;
     private volatile int size;
-    private volatile int usedBytes;
     private volatile boolean freed;
 
-    /** Open addressing. A slot has a code plus one, or 0, and at most half are taken. */
-    private MemorySegment slots;
+    /** Open addressing. A slot has a hash above a code plus one, or is 0. At most half are taken. */
+    private volatile Bytes slots;
 
     public Dictionary(Memory memory) {
         this.memory = memory;
-        this.entries = memory.allocate(FIRST_ENTRIES * ENTRY_BYTES);
+        this.starts = memory.allocate(FIRST_ENTRIES * Integer.BYTES);
         this.bytes = memory.allocate(FIRST_ENTRIES * 16);
-        this.slots = memory.allocate(FIRST_ENTRIES * 2 * Integer.BYTES);
+        this.slots = memory.allocate(FIRST_ENTRIES * 2 * Long.BYTES);
     }
 
-    /** The 128-bit XXH3 of a value, which is the same on every server. */
-    public static HashValue128 fingerprint(byte[] source, int offset, int length) {
-        return XXH3.hashBytesTo128Bits(source, offset, length);
+    /** The hash of a value in every dictionary of this process. A table uses its last bits. */
+    public static int hash(byte[] source, int offset, int length) {
+        return (int) HASHER.hashBytesToLong(source, offset, length);
     }
 
     /** No other dictionary of this process has it, ever. */
@@ -58,24 +52,20 @@ public final class Dictionary {
 
     /** The length of all its values together. */
     public int valueBytes() {
-        return usedBytes;
+        return start(size);
     }
 
-    /** The less significant half of an entry's {@link #fingerprint}. */
-    public long fingerprintLow(int code) {
-        return entries.get(LONG, (long) code * ENTRY_BYTES);
+    /** All the memory that it has taken. */
+    public long sizeBytes() {
+        return (long) starts.size() + bytes.size() + slots.size();
     }
 
-    public long fingerprintHigh(int code) {
-        return entries.get(LONG, (long) code * ENTRY_BYTES + 8);
-    }
-
-    private int offset(int code) {
-        return entries.get(INT, (long) code * ENTRY_BYTES + 16);
+    private int start(int code) {
+        return starts.getInt(code * Integer.BYTES);
     }
 
     public int length(int code) {
-        return entries.get(INT, (long) code * ENTRY_BYTES + 20);
+        return start(code + 1) - start(code);
     }
 
     public byte[] get(int code) {
@@ -86,18 +76,27 @@ public final class Dictionary {
 
     /** Copies an entry's {@link #length} bytes. */
     public void copy(int code, byte[] out, int outOffset) {
-        MemorySegment.copy(bytes, JAVA_BYTE, offset(code), out, outOffset, length(code));
+        bytes.get(start(code), out, outOffset, length(code));
     }
 
     /** The code of a value, or -1 if it has none yet. */
-    public synchronized int find(byte[] value) {
-        long hash = fingerprint(value, 0, value.length).getLeastSignificantBits();
-        return slots.getAtIndex(INT, slotOf(hash, value, 0, value.length)) - 1;
+    public int find(byte[] value) {
+        return find(hash(value, 0, value.length), value, 0, value.length);
+    }
+
+    /** As {@link #find(byte[])}, given the value's {@link #hash}. */
+    public synchronized int find(int hash, byte[] source, int offset, int length) {
+        return (int) slots.getLong(slotOf(hash, source, offset, length)) - 1;
     }
 
     /** The code of a value, which is added if it is new. */
-    public synchronized int add(byte[] source, int offset, int length) {
-        return codeOf(source, offset, length);
+    public int add(byte[] source, int offset, int length) {
+        return add(hash(source, offset, length), source, offset, length);
+    }
+
+    /** As {@link #add(byte[], int, int)}, given the value's {@link #hash}. */
+    public synchronized int add(int hash, byte[] source, int offset, int length) {
+        return codeOf(hash, source, offset, length);
     }
 
     /** The code of each row. It takes the lock for a few rows at a time, so that nobody waits long. */
@@ -112,84 +111,86 @@ public final class Dictionary {
     private synchronized void addSome(ByteValues values, int from, int to, long[] codes) {
         for (int row = from; row < to; row++) {
             if (!Bitmaps.get(values.nulls, row)) {
-                codes[row] = codeOf(values.arrays[row], values.offsets[row], values.lengths[row]);
+                byte[] source = values.arrays[row];
+                int offset = values.offsets[row];
+                int length = values.lengths[row];
+                codes[row] = codeOf(hash(source, offset, length), source, offset, length);
             }
         }
     }
 
-    private int codeOf(byte[] source, int offset, int length) {
-        HashValue128 fingerprint = fingerprint(source, offset, length);
-        long slot = slotOf(fingerprint.getLeastSignificantBits(), source, offset, length);
-        int known = slots.getAtIndex(INT, slot) - 1;
+    private int codeOf(int hash, byte[] source, int offset, int length) {
+        int slot = slotOf(hash, source, offset, length);
+        int known = (int) slots.getLong(slot) - 1;
         if (known >= 0) {
             return known;
         }
         int code = size;
-        append(code, fingerprint, source, offset, length);
-        slots.setAtIndex(INT, slot, code + 1);
+        append(code, source, offset, length);
+        slots.setLong(slot, (long) hash << Integer.SIZE | (code + 1));
         size = code + 1;
-        if (2L * size > slots.byteSize() / Integer.BYTES) {
+        if (2L * size > slots.size() / Long.BYTES) {
             doubleSlots();
         }
         return code;
     }
 
-    /** The slot that has the value, or the free one where it belongs. */
-    private long slotOf(long hash, byte[] source, int offset, int length) {
-        long mask = slots.byteSize() / Integer.BYTES - 1;
-        for (long slot = hash & mask; ; slot = (slot + 1) & mask) {
-            int code = slots.getAtIndex(INT, slot) - 1;
-            if (code < 0 || (fingerprintLow(code) == hash && has(code, source, offset, length))) {
+    /** The offset of the slot that has the value, or of the free one where it belongs. */
+    private int slotOf(int hash, byte[] source, int offset, int length) {
+        Bytes table = slots;
+        int mask = table.size() - 1;
+        for (int slot = hash * Long.BYTES & mask; ; slot = (slot + Long.BYTES) & mask) {
+            long entry = table.getLong(slot);
+            int code = (int) entry - 1;
+            if (entry == 0
+                    || ((int) (entry >>> Integer.SIZE) == hash
+                            && length(code) == length
+                            && bytes.matches(start(code), source, offset, length))) {
                 return slot;
             }
         }
     }
 
-    private boolean has(int code, byte[] source, int offset, int length) {
-        long start = offset(code);
-        return MemorySegment.mismatch(
-                        bytes, start, start + length(code), MemorySegment.ofArray(source), offset, offset + length)
-                < 0;
-    }
-
-    private void append(int code, HashValue128 fingerprint, byte[] source, int offset, int length) {
-        long at = (long) code * ENTRY_BYTES;
-        int start = usedBytes;
+    private void append(int code, byte[] source, int offset, int length) {
+        int at = (code + 1) * Integer.BYTES;
+        int start = start(code);
         int end = Math.addExact(start, length);
-        if (at + ENTRY_BYTES > entries.byteSize()) {
-            MemorySegment old = entries;
-            entries = larger(old, at + ENTRY_BYTES);
+        if (at + Integer.BYTES > starts.size()) {
+            Bytes old = starts;
+            starts = larger(old, at + Integer.BYTES);
             memory.free(old);
         }
-        if (end > bytes.byteSize()) {
-            MemorySegment old = bytes;
+        if (end > bytes.size()) {
+            Bytes old = bytes;
             bytes = larger(old, end);
             memory.free(old);
         }
-        MemorySegment.copy(source, offset, bytes, JAVA_BYTE, start, length);
-        entries.set(LONG, at, fingerprint.getLeastSignificantBits());
-        entries.set(LONG, at + 8, fingerprint.getMostSignificantBits());
-        entries.set(INT, at + 16, start);
-        entries.set(INT, at + 20, length);
-        usedBytes = end;
+        bytes.set(start, source, offset, length);
+        starts.setInt(at, end);
     }
 
-    private MemorySegment larger(MemorySegment old, long neededBytes) {
-        return memory.allocate(neededBytes + neededBytes / 2).copyFrom(old);
+    private Bytes larger(Bytes old, int neededBytes) {
+        Bytes larger = memory.allocate(Math.max(neededBytes, Ints.saturatedCast(neededBytes * 3L / 2) - Long.BYTES));
+        old.copyTo(larger);
+        return larger;
     }
 
     private void doubleSlots() {
-        MemorySegment old = slots;
-        slots = memory.allocate(old.byteSize() * 2);
-        memory.free(old);
-        long mask = slots.byteSize() / Integer.BYTES - 1;
-        for (int code = 0; code < size; code++) {
-            long slot = fingerprintLow(code) & mask;
-            while (slots.getAtIndex(INT, slot) != 0) {
-                slot = (slot + 1) & mask;
+        Bytes old = slots;
+        Bytes table = memory.allocate(Math.multiplyExact(old.size(), 2));
+        int mask = table.size() - 1;
+        for (int from = 0; from < old.size(); from += Long.BYTES) {
+            long entry = old.getLong(from);
+            if (entry != 0) {
+                int slot = (int) (entry >>> Integer.SIZE) * Long.BYTES & mask;
+                while (table.getLong(slot) != 0) {
+                    slot = (slot + Long.BYTES) & mask;
+                }
+                table.setLong(slot, entry);
             }
-            slots.setAtIndex(INT, slot, code + 1);
         }
+        slots = table;
+        memory.free(old);
     }
 
     /** Whether no block has it any more. If not, it may be read until the views that are open now are closed. */
@@ -200,7 +201,7 @@ public final class Dictionary {
     /** Gives its memory back. Call it once, when nothing will be added or newly read. */
     public synchronized void free() {
         freed = true;
-        memory.free(entries);
+        memory.free(starts);
         memory.free(bytes);
         memory.free(slots);
     }

@@ -1,17 +1,12 @@
 package io.minitable.sample.block;
 
-import static io.minitable.sample.block.ColumnLayout.INT;
-import static io.minitable.sample.block.ColumnLayout.LONG;
-
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SegmentAllocator;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** IEEE 754 numbers of 4 or 8 bytes. A NULL row holds 0. */
 public final class FloatColumn implements BlockColumn {
     private final ColumnLayout layout;
-    private final MemorySegment values;
+    private final Bytes values;
     private final int width;
 
     FloatColumn(ColumnLayout layout) {
@@ -21,9 +16,8 @@ public final class FloatColumn implements BlockColumn {
     }
 
     /** A column of the first {@code rowCount} numbers, except at the rows in the bitmap {@code nulls}. */
-    public static FloatColumn of(
-            double[] numbers, long @Nullable [] nulls, int rowCount, int width, SegmentAllocator memory) {
-        return new FloatColumn(ColumnLayout.of(encode(numbers, nulls, rowCount, width), memory));
+    public static FloatColumn of(double[] numbers, long @Nullable [] nulls, int rowCount, int width) {
+        return new FloatColumn(ColumnLayout.of(encode(numbers, nulls, rowCount, width)));
     }
 
     static byte[] encode(double[] numbers, long @Nullable [] nulls, int rowCount, int width) {
@@ -54,7 +48,7 @@ public final class FloatColumn implements BlockColumn {
     }
 
     /** The stored values, with no padding after the last. */
-    public MemorySegment values() {
+    public Bytes values() {
         return values;
     }
 
@@ -70,8 +64,8 @@ public final class FloatColumn implements BlockColumn {
 
     public double get(int row) {
         return width == Float.BYTES
-                ? Float.intBitsToFloat(values.getAtIndex(INT, row))
-                : Double.longBitsToDouble(values.getAtIndex(LONG, row));
+                ? Float.intBitsToFloat(values.getInt(row * Integer.BYTES))
+                : Double.longBitsToDouble(values.getLong(row * Long.BYTES));
     }
 
     /** Puts the numbers of {@code count} rows at the start of {@code out}. */

@@ -1,12 +1,5 @@
 package io.minitable.sample.block;
 
-import static io.minitable.sample.block.ColumnLayout.CHAR;
-import static io.minitable.sample.block.ColumnLayout.INT;
-import static io.minitable.sample.block.ColumnLayout.LONG;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SegmentAllocator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Whole numbers, each {@link #base} plus an unsigned value of {@link #width} bytes. A NULL row holds {@link #min}. */
 public final class IntegerColumn implements BlockColumn {
     private final ColumnLayout layout;
-    private final MemorySegment values;
+    private final Bytes values;
     private final int width;
     private final long base;
 
@@ -26,8 +19,8 @@ public final class IntegerColumn implements BlockColumn {
     }
 
     /** A column of the first {@code rowCount} numbers, except at the rows in the bitmap {@code nulls}. */
-    public static IntegerColumn of(long[] numbers, long @Nullable [] nulls, int rowCount, SegmentAllocator memory) {
-        return new IntegerColumn(ColumnLayout.of(encode(numbers, nulls, rowCount), memory));
+    public static IntegerColumn of(long[] numbers, long @Nullable [] nulls, int rowCount) {
+        return new IntegerColumn(ColumnLayout.of(encode(numbers, nulls, rowCount)));
     }
 
     static byte[] encode(long[] numbers, long @Nullable [] nulls, int rowCount) {
@@ -78,7 +71,7 @@ public final class IntegerColumn implements BlockColumn {
     }
 
     /** The stored values, with no padding after the last. */
-    public MemorySegment values() {
+    public Bytes values() {
         return values;
     }
 
@@ -96,34 +89,38 @@ public final class IntegerColumn implements BlockColumn {
         return base
                 + switch (width) {
                     case 0 -> 0;
-                    case 1 -> Byte.toUnsignedLong(values.get(JAVA_BYTE, row));
-                    case 2 -> values.getAtIndex(CHAR, row);
-                    case 4 -> Integer.toUnsignedLong(values.getAtIndex(INT, row));
-                    default -> values.getAtIndex(LONG, row);
+                    case 1 -> values.getByte(row);
+                    case 2 -> values.getChar(row * Character.BYTES);
+                    case 4 -> Integer.toUnsignedLong(values.getInt(row * Integer.BYTES));
+                    default -> values.getLong(row * Long.BYTES);
                 };
     }
 
     /** Puts the numbers of {@code count} rows at the start of {@code out}. */
     public void read(int from, int count, long[] out) {
-        MemorySegment stored = values.asSlice((long) from * width, (long) count * width);
+        Bytes stored = values.slice(from * width, count * width);
         switch (width) {
             case 0 -> Arrays.fill(out, 0, count, base);
             case 1 -> {
                 for (int i = 0; i < count; i++) {
-                    out[i] = base + Byte.toUnsignedLong(stored.get(JAVA_BYTE, i));
+                    out[i] = base + stored.getByte(i);
                 }
             }
             case 2 -> {
                 for (int i = 0; i < count; i++) {
-                    out[i] = base + stored.getAtIndex(CHAR, i);
+                    out[i] = base + stored.getChar(i * Character.BYTES);
                 }
             }
             case 4 -> {
                 for (int i = 0; i < count; i++) {
-                    out[i] = base + Integer.toUnsignedLong(stored.getAtIndex(INT, i));
+                    out[i] = base + Integer.toUnsignedLong(stored.getInt(i * Integer.BYTES));
                 }
             }
-            default -> MemorySegment.copy(stored, LONG, 0, out, 0, count);
+            default -> {
+                for (int i = 0; i < count; i++) {
+                    out[i] = stored.getLong(i * Long.BYTES);
+                }
+            }
         }
     }
 

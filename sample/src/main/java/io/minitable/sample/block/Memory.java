@@ -1,19 +1,15 @@
 package io.minitable.sample.block;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-
 /** Where dictionaries take their memory from. Any thread may use it. */
 public interface Memory {
-    /** Freed by the garbage collector, and counted against the JVM's limit on direct memory. */
-    Memory COLLECTED = new Memory() {
+    Memory HEAP = new Memory() {
         @Override
-        public MemorySegment allocate(long bytes) {
-            return Arena.ofAuto().allocate(bytes, Long.BYTES);
+        public Bytes allocate(int size) {
+            return Bytes.of(new byte[size]);
         }
 
         @Override
-        public void free(MemorySegment segment) {}
+        public void free(Bytes bytes) {}
 
         @Override
         public boolean hasRoom() {
@@ -21,11 +17,11 @@ public interface Memory {
         }
     };
 
-    /** Gives zeroed memory outside the heap, even if there is no {@link #hasRoom room}. */
-    MemorySegment allocate(long bytes);
+    /** Gives zeroed memory, even if there is no {@link #hasRoom room}. */
+    Bytes allocate(int size);
 
     /** Gives memory back, once no reader that is running now can still use it. */
-    void free(MemorySegment segment);
+    void free(Bytes bytes);
 
     /** Whether more may be taken for what can do without. */
     boolean hasRoom();

@@ -1,13 +1,11 @@
 package io.minitable.sample.block;
 
-import java.lang.foreign.MemorySegment;
-
 /** The rows of a column that are NULL. */
 public final class Nulls {
-    private final MemorySegment words;
+    private final Bytes words;
     private final int count;
 
-    Nulls(MemorySegment words, int count) {
+    Nulls(Bytes words, int count) {
         this.words = words;
         this.count = count;
     }
@@ -26,13 +24,13 @@ public final class Nulls {
 
     /** A word of their bitmap. */
     public long word(int index) {
-        return count == 0 ? 0 : words.getAtIndex(ColumnLayout.LONG, index);
+        return count == 0 ? 0 : words.getLong(index * Long.BYTES);
     }
 
     /** Takes them out of a bitmap of the block's rows. */
     public void removeFrom(long[] bitmap) {
         for (int index = 0; count > 0 && index < bitmap.length; index++) {
-            bitmap[index] &= ~words.getAtIndex(ColumnLayout.LONG, index);
+            bitmap[index] &= ~words.getLong(index * Long.BYTES);
         }
     }
 }

@@ -1,15 +1,10 @@
 package io.minitable.sample.block;
 
-import static io.minitable.sample.block.ColumnLayout.INT;
-
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SegmentAllocator;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,20 +22,20 @@ public final class PlainColumn implements BytesColumn {
 
     private final ColumnLayout layout;
     private final int pageCount;
-    private final MemorySegment directory;
-    private final MemorySegment pages;
+    private final Bytes directory;
+    private final Bytes pages;
 
     private record Page(int endRow, int plainBytes, ByteBuffer stored) {}
 
     PlainColumn(ColumnLayout layout) {
         this.layout = layout;
-        this.pageCount = layout.values().get(INT, 0);
-        this.directory = layout.values().asSlice(Integer.BYTES, (long) pageCount * PAGE_ENTRY_BYTES);
-        this.pages = layout.values().asSlice(Integer.BYTES + directory.byteSize());
+        this.pageCount = layout.values().getInt(0);
+        this.directory = layout.values().slice(Integer.BYTES, pageCount * PAGE_ENTRY_BYTES);
+        this.pages = layout.values().from(Integer.BYTES + directory.size());
     }
 
-    public static PlainColumn of(ByteValues values, boolean compressed, SegmentAllocator memory) {
-        return new PlainColumn(ColumnLayout.of(encode(values, compressed), memory));
+    public static PlainColumn of(ByteValues values, boolean compressed) {
+        return new PlainColumn(ColumnLayout.of(encode(values, compressed)));
     }
 
     static byte[] encode(ByteValues values, boolean compressed) {
@@ -100,7 +95,7 @@ public final class PlainColumn implements BytesColumn {
     }
 
     private int entry(int page, int field) {
-        return page < 0 ? 0 : directory.get(INT, (long) page * PAGE_ENTRY_BYTES + (long) field * Integer.BYTES);
+        return page < 0 ? 0 : directory.getInt(page * PAGE_ENTRY_BYTES + field * Integer.BYTES);
     }
 
     private int pageOf(int row) {
@@ -147,10 +142,10 @@ public final class PlainColumn implements BytesColumn {
             int plainBytes = entry(number, 2);
             page = withRoom(page, plainBytes);
             if (storedBytes == plainBytes) {
-                MemorySegment.copy(pages, ValueLayout.JAVA_BYTE, start, page, 0, storedBytes);
+                pages.get(start, page, 0, storedBytes);
             } else {
                 packed = withRoom(packed, storedBytes);
-                MemorySegment.copy(pages, ValueLayout.JAVA_BYTE, start, packed, 0, storedBytes);
+                pages.get(start, packed, 0, storedBytes);
                 Zstd.decompressByteArray(page, 0, plainBytes, packed, 0, storedBytes);
             }
             firstRow = entry(number - 1, 0);

@@ -48,7 +48,7 @@ public final class ShardColumns {
     /** The dictionary of the rows that are older than a column. It has the default, if that is not NULL. */
     Dictionary defaultOf(int columnId) {
         return defaults.computeIfAbsent(columnId, _ -> {
-            var dictionary = new Dictionary(Memory.COLLECTED);
+            var dictionary = new Dictionary(Memory.HEAP);
             byte[] cell = defaultCell(schema.columns().get(columnId));
             if (cell != null) {
                 dictionary.add(cell, 0, cell.length);

@@ -7,7 +7,6 @@ import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.Nulls;
 import io.minitable.sql.type.SqlType;
-import java.lang.foreign.SegmentAllocator;
 import java.util.Optional;
 
 /**
@@ -93,7 +92,7 @@ record Axis(Scale scale, long first, long last) {
     }
 
     /** A column like the given one, with a value of each slot's cell. */
-    BlockColumn valuesAt(int[] slots, BlockColumn like, SqlType type, SegmentAllocator memory) {
+    BlockColumn valuesAt(int[] slots, BlockColumn like, SqlType type) {
         long[] words = new long[slots.length];
         long[] nulls = Bitmaps.none(slots.length);
         long limit = greatest(type);
@@ -105,7 +104,7 @@ record Axis(Scale scale, long first, long last) {
             long word = (first + slots[i] - 1) * scale.grain;
             words[i] = like instanceof CodedColumn ? word : Math.clamp(word, least, limit);
         }
-        IntegerColumn column = IntegerColumn.of(words, nulls, slots.length, memory);
+        IntegerColumn column = IntegerColumn.of(words, nulls, slots.length);
         return like instanceof CodedColumn coded ? new CodedColumn(column, coded.dictionary()) : column;
     }
 

@@ -7,9 +7,9 @@ import io.minitable.sample.block.ByteValues;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.Form;
+import io.minitable.sample.block.Memory;
 import io.minitable.sample.block.PlainColumn;
 import io.minitable.sample.scan.Computed;
-import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -76,15 +76,15 @@ final class BlockResult implements DerivedCache.Entry {
 
     private Known extend(List<BlockColumn> inputs, long[] wanted, Evaluator evaluator) {
         evaluator.lock(extending);
-        try (Arena arena = Arena.ofConfined()) {
+        try {
             Known old = known;
             int[] added = missing(old, wanted);
             if (old != null && added.length == 0) {
                 return old;
             }
             // Threads would queue for the shared dictionary at every row.
-            var distinct = new Dictionary(new ArenaMemory(arena));
-            Outcomes outcomes = evaluate(inputs, added, distinct, evaluator, arena);
+            var distinct = new Dictionary(Memory.HEAP);
+            Outcomes outcomes = evaluate(inputs, added, distinct, evaluator);
             long[] rows = old == null ? Bitmaps.none(rowCount) : old.rows.clone();
             Arrays.stream(added).forEach(row -> Bitmaps.set(rows, row));
             Map<Integer, MinitableException> failures = new HashMap<>(old == null ? Map.of() : old.failures);
@@ -100,12 +100,11 @@ final class BlockResult implements DerivedCache.Entry {
         }
     }
 
-    private Outcomes evaluate(
-            List<BlockColumn> inputs, int[] rows, Dictionary strings, Evaluator evaluator, Arena arena) {
+    private Outcomes evaluate(List<BlockColumn> inputs, int[] rows, Dictionary strings, Evaluator evaluator) {
         if (derivation.prefix.isEmpty() || !derivation.prefix.get().repeats()) {
             return evaluator.evaluate(derivation, inputs, rows, strings);
         }
-        TextPrefix.Distinct cut = derivation.prefix.get().distinct((BytesColumn) inputs.getFirst(), rows, arena);
+        TextPrefix.Distinct cut = derivation.prefix.get().distinct((BytesColumn) inputs.getFirst(), rows);
         int[] all = IntStream.range(0, cut.prefixes().rowCount()).toArray();
         return evaluator
                 .evaluate(derivation, List.of(cut.prefixes()), all, strings)
@@ -136,7 +135,7 @@ final class BlockResult implements DerivedCache.Entry {
                 values.set(added[i], distinct.get((int) outcomes.words[i]));
             }
         }
-        return PlainColumn.of(values, false, Arena.ofAuto());
+        return PlainColumn.of(values, false);
     }
 
     private BlockColumn ofWords(@Nullable Known old, int[] added, Outcomes outcomes, Dictionary distinct) {
@@ -156,7 +155,7 @@ final class BlockResult implements DerivedCache.Entry {
             min = Math.min(min, Gather.least(old.column));
             max = Math.max(max, Gather.greatest(old.column));
         }
-        var column = new ColumnWriter(derivation.result.form(), rowCount, min, max, Arena.ofAuto());
+        var column = new ColumnWriter(derivation.result.form(), rowCount, min, max, Memory.HEAP::allocate);
         if (old != null) {
             int[] kept = Bitmaps.rows(old.rows);
             Gather.copyWords(old.column, kept, kept, kept.length, column);

@@ -2,14 +2,14 @@ package io.minitable.sample.derive;
 
 import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.Form;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.WrappedColumns;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SegmentAllocator;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a column of words that lie between known bounds. It touches only the rows that it is given. */
@@ -19,11 +19,11 @@ final class ColumnWriter {
     private final long min;
     private final long max;
     private final int width;
-    private final MemorySegment memory;
+    private final Bytes memory;
     private final long[] nulls;
 
     /** The bounds mean nothing for floats. If {@code min} is above {@code max}, every row is NULL. */
-    ColumnWriter(Form form, int rowCount, long min, long max, SegmentAllocator allocator) {
+    ColumnWriter(Form form, int rowCount, long min, long max, IntFunction<Bytes> allocator) {
         boolean isBounded = form != Form.REAL && form != Form.DOUBLE && min <= max;
         this.form = form;
         this.rowCount = rowCount;
@@ -31,7 +31,7 @@ final class ColumnWriter {
         this.max = isBounded ? max : 0;
         this.width =
                 form == Form.REAL ? Float.BYTES : form == Form.DOUBLE ? Double.BYTES : widthOf(this.max - this.min);
-        this.memory = allocator.allocate(WrappedColumns.sizeBytes(rowCount, width), Long.BYTES);
+        this.memory = allocator.apply(WrappedColumns.sizeBytes(rowCount, width));
         this.nulls = Bitmaps.none(rowCount);
     }
 

@@ -30,7 +30,7 @@ final class Derivation implements DerivedCache.Entry {
     final String sql;
     final Optional<LikePattern> like;
     final Optional<TextPrefix> prefix;
-    final Dictionary strings = new Dictionary(Memory.COLLECTED);
+    final Dictionary strings = new Dictionary(Memory.HEAP);
 
     Derivation(Scalar expression) {
         if (Scalars.isVolatile(expression)) {
@@ -52,6 +52,6 @@ final class Derivation implements DerivedCache.Entry {
 
     @Override
     public long sizeBytes() {
-        return (long) BYTES_A_CHARACTER * sql.length() + DerivedCache.sizeOf(strings);
+        return (long) BYTES_A_CHARACTER * sql.length() + strings.sizeBytes();
     }
 }

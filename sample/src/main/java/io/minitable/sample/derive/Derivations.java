@@ -12,7 +12,7 @@ public final class Derivations {
     private final Scratch.Pool scratch = new Scratch.Pool();
     private final Counter evaluated;
 
-    /** Look-up tables are on the heap, and columns and dictionaries in direct memory. The size bounds their sum. */
+    /** The cache is on the heap. */
     public Derivations(EngineWorkers workers, long cacheBytes, MeterRegistry meters) {
         this.workers = workers;
         this.cache = new DerivedCache(cacheBytes);

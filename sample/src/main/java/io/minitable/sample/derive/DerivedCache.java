@@ -3,7 +3,6 @@ package io.minitable.sample.derive;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
-import io.minitable.sample.block.Dictionary;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -30,11 +29,6 @@ final class DerivedCache {
                 .maximumWeight(maxBytes)
                 .<Object, Entry>weigher((_, entry) -> Ints.saturatedCast(OVERHEAD_BYTES + entry.sizeBytes()))
                 .build();
-    }
-
-    /** With its hash table, and its room to grow. */
-    static long sizeOf(Dictionary dictionary) {
-        return 48L * dictionary.size() + dictionary.valueBytes() * 3L / 2;
     }
 
     /** The entry of a key, which is made once if there is none. Each class of key has one class of entry. */

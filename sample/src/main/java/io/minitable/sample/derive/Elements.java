@@ -8,7 +8,7 @@ import io.minitable.sample.scan.Unsupported;
 final class Elements implements DerivedCache.Entry {
     record Key(long derivation) {}
 
-    final Dictionary texts = new Dictionary(Memory.COLLECTED);
+    final Dictionary texts = new Dictionary(Memory.HEAP);
 
     private final long maxBytes;
     private volatile ElementLists byCode = ElementLists.none();
@@ -31,7 +31,7 @@ final class Elements implements DerivedCache.Entry {
     }
 
     ElementLists with(ElementLists lists, byte[] packed, int offset, int length) {
-        if (DerivedCache.sizeOf(texts) + lists.sizeBytes() > maxBytes) {
+        if (texts.sizeBytes() + lists.sizeBytes() > maxBytes) {
             throw new Unsupported("many elements");
         }
         return lists.with(packed, offset, length, texts);
@@ -39,6 +39,6 @@ final class Elements implements DerivedCache.Entry {
 
     @Override
     public long sizeBytes() {
-        return DerivedCache.sizeOf(texts) + byCode.sizeBytes();
+        return texts.sizeBytes() + byCode.sizeBytes();
     }
 }

@@ -10,7 +10,6 @@ import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.Nulls;
 import io.minitable.sample.block.PlainColumn;
 import io.minitable.sample.scan.Unsupported;
-import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 
 /** Copies chosen rows of a column to other rows. Codes stay codes. */
@@ -21,16 +20,16 @@ final class Gather {
     private Gather() {}
 
     /** A column whose selected rows are the source's rows in {@code from}, which has one for each position. */
-    static BlockColumn of(BlockColumn source, int[] from, Selection to, SegmentAllocator memory) {
+    static BlockColumn of(BlockColumn source, int[] from, Selection to, Scratch memory) {
         if (source instanceof PlainColumn plain) {
-            return ofPlain(plain, from, to, memory);
+            return ofPlain(plain, from, to);
         }
-        var out = new ColumnWriter(formOf(source), to.rowCount, least(source), greatest(source), memory);
+        var out = new ColumnWriter(formOf(source), to.rowCount, least(source), greatest(source), memory::allocate);
         copyWords(source, from, to.rows, to.count, out);
         return out.finish(source instanceof CodedColumn coded ? coded.dictionary() : null);
     }
 
-    private static BlockColumn ofPlain(PlainColumn source, int[] from, Selection to, SegmentAllocator memory) {
+    private static BlockColumn ofPlain(PlainColumn source, int[] from, Selection to) {
         var values = new ByteValues(to.rowCount);
         BytesColumn.Reader cells = source.reader();
         long bytes = 0;
@@ -44,7 +43,7 @@ final class Gather {
                 }
             }
         }
-        return PlainColumn.of(values, false, memory);
+        return PlainColumn.of(values, false);
     }
 
     private static Form formOf(BlockColumn column) {

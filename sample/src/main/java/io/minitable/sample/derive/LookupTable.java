@@ -6,8 +6,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.scan.Computed;
-import java.lang.foreign.Arena;
-import java.lang.foreign.SegmentAllocator;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -120,11 +118,7 @@ final class LookupTable {
      * @param filled is told if entries were filled
      */
     Computed lookUp(
-            List<BlockColumn> inputs,
-            Selection selection,
-            Evaluator evaluator,
-            SegmentAllocator memory,
-            Runnable filled) {
+            List<BlockColumn> inputs, Selection selection, Evaluator evaluator, Scratch memory, Runnable filled) {
         int[] index = new int[selection.count];
         for (int i = 0; i < strides.length; i++) {
             axes.get(i).addSlots(inputs.get(i), selection, strides[i], index);
@@ -154,8 +148,8 @@ final class LookupTable {
         return false;
     }
 
-    private BlockColumn column(int[] index, Selection selection, boolean hasNulls, SegmentAllocator memory) {
-        var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory);
+    private BlockColumn column(int[] index, Selection selection, boolean hasNulls, Scratch memory) {
+        var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory::allocate);
         long[] batch = new long[Math.min(index.length, Words.BATCH)];
         byte[] isNull = new byte[batch.length];
         for (int from = 0; from < index.length; from += batch.length) {
@@ -193,8 +187,8 @@ final class LookupTable {
             if (claim.wanted == 0) {
                 return;
             }
-            try (Arena arena = Arena.ofConfined()) {
-                compute(claim, valuesOf(claim.entries, inputs, arena), evaluator);
+            try {
+                compute(claim, valuesOf(claim.entries, inputs), evaluator);
             } finally {
                 release(claim);
             }
@@ -255,13 +249,13 @@ final class LookupTable {
         }
     }
 
-    private List<BlockColumn> valuesOf(ImmutableIntArray entries, List<BlockColumn> inputs, Arena arena) {
+    private List<BlockColumn> valuesOf(ImmutableIntArray entries, List<BlockColumn> inputs) {
         List<BlockColumn> values = new ArrayList<>();
         for (int i = 0; i < strides.length; i++) {
             int axis = i;
             int[] slots = entries.stream().map(entry -> slot(entry, axis)).toArray();
             values.add(axes.get(i)
-                    .valuesAt(slots, inputs.get(i), derivation.inputs.get(i).type(), arena));
+                    .valuesAt(slots, inputs.get(i), derivation.inputs.get(i).type()));
         }
         return values;
     }

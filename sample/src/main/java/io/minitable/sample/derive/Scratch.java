@@ -1,10 +1,9 @@
 package io.minitable.sample.derive;
 
 import io.minitable.sample.block.Block;
+import io.minitable.sample.block.Bytes;
+import io.minitable.sample.block.Memory;
 import io.minitable.sample.block.WrappedColumns;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingDeque;
@@ -15,23 +14,23 @@ import java.util.stream.IntStream;
  * Memory for the columns of one block's scan. It is used again without being cleared, so a column of a few rows costs
  * only those rows. What is not released is left to the garbage collector.
  */
-final class Scratch implements SegmentAllocator {
-    private static final int MAX_IDLE_OF_A_SIZE = 64;
+final class Scratch {
+    private static final int MAX_IDLE_OF_A_SIZE = 32;
 
     /** A step can make any number of sources from one block. */
     private static final int MAX_TAKEN = 32;
 
-    private static final long[] SIZES = IntStream.of(1, 2, 4, 8)
-            .mapToLong(width -> WrappedColumns.sizeBytes(Block.MAX_ROWS, width))
+    private static final int[] SIZES = IntStream.of(1, 2, 4, 8)
+            .map(width -> WrappedColumns.sizeBytes(Block.MAX_ROWS, width))
             .toArray();
 
     private final Pool pool;
-    private final List<MemorySegment> taken = new ArrayList<>();
+    private final List<Bytes> taken = new ArrayList<>();
 
     /** Any thread may use it. */
     static final class Pool {
-        private final List<BlockingDeque<MemorySegment>> idle = IntStream.range(0, SIZES.length)
-                .<BlockingDeque<MemorySegment>>mapToObj(_ -> new LinkedBlockingDeque<>(MAX_IDLE_OF_A_SIZE))
+        private final List<BlockingDeque<Bytes>> idle = IntStream.range(0, SIZES.length)
+                .<BlockingDeque<Bytes>>mapToObj(_ -> new LinkedBlockingDeque<>(MAX_IDLE_OF_A_SIZE))
                 .toList();
     }
 
@@ -39,7 +38,7 @@ final class Scratch implements SegmentAllocator {
         this.pool = pool;
     }
 
-    private static int classOf(long bytes) {
+    private static int classOf(int bytes) {
         int sizeClass = 0;
         while (sizeClass < SIZES.length && SIZES[sizeClass] < bytes) {
             sizeClass++;
@@ -47,20 +46,19 @@ final class Scratch implements SegmentAllocator {
         return sizeClass;
     }
 
-    @Override
-    public MemorySegment allocate(long bytes, long alignment) {
+    Bytes allocate(int bytes) {
         int sizeClass = classOf(bytes);
         if (sizeClass == SIZES.length || taken.size() == MAX_TAKEN) {
-            return Arena.ofAuto().allocate(bytes, alignment);
+            return Memory.HEAP.allocate(bytes);
         }
-        MemorySegment idle = pool.idle.get(sizeClass).pollFirst();
-        taken.add(idle == null ? Arena.ofAuto().allocate(SIZES[sizeClass], Long.BYTES) : idle);
-        return taken.getLast().asSlice(0, bytes);
+        Bytes idle = pool.idle.get(sizeClass).pollFirst();
+        taken.add(idle == null ? Memory.HEAP.allocate(SIZES[sizeClass]) : idle);
+        return taken.getLast().slice(0, bytes);
     }
 
     void release() {
-        for (MemorySegment segment : taken) {
-            var _ = pool.idle.get(classOf(segment.byteSize())).offerFirst(segment);
+        for (Bytes each : taken) {
+            var _ = pool.idle.get(classOf(each.size())).offerFirst(each);
         }
         taken.clear();
     }

@@ -14,7 +14,6 @@ import io.minitable.sample.block.Memory;
 import io.minitable.sample.scan.Unsupported;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.type.SqlType;
-import java.lang.foreign.Arena;
 import java.math.BigDecimal;
 import java.time.LocalTime;
 import java.util.Arrays;
@@ -28,7 +27,7 @@ final class SideColumns {
     private final Form form;
     private final long[] words;
     private final long[] nulls;
-    private final Dictionary strings = new Dictionary(Memory.COLLECTED);
+    private final Dictionary strings = new Dictionary(Memory.HEAP);
 
     private SideColumns(SqlType type, int rowCount) {
         this.type = type;
@@ -78,10 +77,9 @@ final class SideColumns {
         if (form == Form.REAL || form == Form.DOUBLE) {
             double[] numbers =
                     Arrays.stream(words).mapToDouble(Double::longBitsToDouble).toArray();
-            return FloatColumn.of(
-                    numbers, nulls, words.length, form == Form.REAL ? Float.BYTES : Double.BYTES, Arena.ofAuto());
+            return FloatColumn.of(numbers, nulls, words.length, form == Form.REAL ? Float.BYTES : Double.BYTES);
         }
-        IntegerColumn numbers = IntegerColumn.of(words, nulls, words.length, Arena.ofAuto());
+        IntegerColumn numbers = IntegerColumn.of(words, nulls, words.length);
         return form == Form.INTEGER ? numbers : new CodedColumn(numbers, strings);
     }
 }

@@ -116,7 +116,9 @@ final class SideIndex implements DerivedCache.Entry {
                 + pairs.stream().mapToLong(LongIds::sizeBytes).sum()
                 + columns.stream()
                         .mapToLong(column -> column.sizeBytes()
-                                + (column instanceof CodedColumn coded ? DerivedCache.sizeOf(coded.dictionary()) : 0))
+                                + (column instanceof CodedColumn coded
+                                        ? coded.dictionary().sizeBytes()
+                                        : 0))
                         .sum();
     }
 }

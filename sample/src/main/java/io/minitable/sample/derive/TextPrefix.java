@@ -7,11 +7,11 @@ import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.IntegerColumn;
+import io.minitable.sample.block.Memory;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -71,8 +71,8 @@ final class TextPrefix {
         return repeats;
     }
 
-    Distinct distinct(BytesColumn texts, int[] rows, Arena arena) {
-        var prefixes = new Dictionary(new ArenaMemory(arena));
+    Distinct distinct(BytesColumn texts, int[] rows) {
+        var prefixes = new Dictionary(Memory.HEAP);
         BytesColumn.Reader cells = texts.reader();
         int[] codes = new int[rows.length];
         for (int i = 0; i < rows.length; i++) {
@@ -91,7 +91,7 @@ final class TextPrefix {
         Arrays.setAll(codes, i -> codes[i] < 0 ? nullRow : codes[i]);
         long[] nulls = Bitmaps.none(nullRow + 1);
         Bitmaps.set(nulls, nullRow);
-        var all = IntegerColumn.of(LongStream.rangeClosed(0, nullRow).toArray(), nulls, nullRow + 1, arena);
+        var all = IntegerColumn.of(LongStream.rangeClosed(0, nullRow).toArray(), nulls, nullRow + 1);
         return new Distinct(new CodedColumn(all, prefixes), codes);
     }
 

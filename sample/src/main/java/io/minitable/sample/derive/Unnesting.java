@@ -96,7 +96,7 @@ final class Unnesting {
 
     private BlockColumn texts(int array, Spans spans, Repeats.Part part, Selection selection, DerivedSource source) {
         var texts = arrays.get(array).elements.texts;
-        var column = new ColumnWriter(Form.BYTES, selection.rowCount, 0, texts.size() - 1, source.scratch);
+        var column = new ColumnWriter(Form.BYTES, selection.rowCount, 0, texts.size() - 1, source.scratch::allocate);
         long[] words = new long[Math.min(selection.count, Words.BATCH)];
         for (int from = 0; from < selection.count; from += words.length) {
             int count = Math.min(words.length, selection.count - from);

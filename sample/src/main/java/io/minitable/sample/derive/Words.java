@@ -1,26 +1,18 @@
 package io.minitable.sample.derive;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.Nulls;
 import io.minitable.sample.block.PlainColumn;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Moves words between arrays and the chosen rows of a column's memory. */
 final class Words {
     /** So many at a time stay in the first cache. */
     static final int BATCH = 1024;
-
-    static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private Words() {}
 
@@ -36,8 +28,7 @@ final class Words {
         }
     }
 
-    private static void read(
-            MemorySegment values, int width, long base, int[] rows, int from, int count, long[] words) {
+    private static void read(Bytes values, int width, long base, int[] rows, int from, int count, long[] words) {
         switch (width) {
             case 0 -> Arrays.fill(words, 0, count, base);
             case 1 -> readBytes(values, base, rows, from, count, words);
@@ -53,7 +44,7 @@ final class Words {
     }
 
     /** The reverse of {@link #read}. */
-    static void write(MemorySegment values, int width, long base, int[] rows, int from, int count, long[] words) {
+    static void write(Bytes values, int width, long base, int[] rows, int from, int count, long[] words) {
         switch (width) {
             case 0 -> {}
             case 1 -> writeBytes(values, base, rows, from, count, words);
@@ -65,51 +56,51 @@ final class Words {
 
     // Each loop is a method, since the compiler does not inline the accessors in a branch that it has seldom seen.
 
-    private static void readBytes(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+    private static void readBytes(Bytes values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            words[i] = base + Byte.toUnsignedLong(values.getAtIndex(JAVA_BYTE, rows[from + i]));
+            words[i] = base + values.getByte(rows[from + i]);
         }
     }
 
-    private static void readChars(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+    private static void readChars(Bytes values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            words[i] = base + values.getAtIndex(CHAR, rows[from + i]);
+            words[i] = base + values.getChar(rows[from + i] * Character.BYTES);
         }
     }
 
-    private static void readInts(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+    private static void readInts(Bytes values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            words[i] = base + Integer.toUnsignedLong(values.getAtIndex(INT, rows[from + i]));
+            words[i] = base + Integer.toUnsignedLong(values.getInt(rows[from + i] * Integer.BYTES));
         }
     }
 
-    private static void readLongs(MemorySegment values, int[] rows, int from, int count, long[] words) {
+    private static void readLongs(Bytes values, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            words[i] = values.getAtIndex(LONG, rows[from + i]);
+            words[i] = values.getLong(rows[from + i] * Long.BYTES);
         }
     }
 
-    private static void writeBytes(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+    private static void writeBytes(Bytes values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setAtIndex(JAVA_BYTE, rows[from + i], (byte) (words[i] - base));
+            values.setByte(rows[from + i], (byte) (words[i] - base));
         }
     }
 
-    private static void writeChars(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+    private static void writeChars(Bytes values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setAtIndex(CHAR, rows[from + i], (char) (words[i] - base));
+            values.setChar(rows[from + i] * Character.BYTES, (char) (words[i] - base));
         }
     }
 
-    private static void writeInts(MemorySegment values, long base, int[] rows, int from, int count, long[] words) {
+    private static void writeInts(Bytes values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setAtIndex(INT, rows[from + i], (int) (words[i] - base));
+            values.setInt(rows[from + i] * Integer.BYTES, (int) (words[i] - base));
         }
     }
 
-    private static void writeLongs(MemorySegment values, int[] rows, int from, int count, long[] words) {
+    private static void writeLongs(Bytes values, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setAtIndex(LONG, rows[from + i], words[i]);
+            values.setLong(rows[from + i] * Long.BYTES, words[i]);
         }
     }
 }

@@ -35,7 +35,7 @@ final class QueryEngines implements AutoCloseable {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long memoryBytes = settings.bytes("sample.memory", Math.max(machineBytes / 6, 256L << 20));
-        long heapBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory());
+        long heapBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
         this.meters = meters;
         this.threads = settings.count(
                 "sample.query_threads", Math.min(Runtime.getRuntime().availableProcessors(), 16));

@@ -36,9 +36,11 @@ final class Aggregator implements Sink {
 
     private static Input compile(Compiler compiler, Groups.Input input) {
         List<Expression> arguments = input.arguments().stream()
-                .map(argument -> Domain.of(argument) == Domain.BYTES
-                        ? new Strings(Compiler.unrelabelled(argument))
-                        : compiler.number(argument))
+                .map(argument -> input.pool() != null
+                        ? compiler.key(argument, input.pool())
+                        : Domain.of(argument) == Domain.BYTES
+                                ? new Strings(Compiler.unrelabelled(argument))
+                                : compiler.number(argument))
                 .toList();
         return new Input(arguments, input.nulls(), List.copyOf(input.states().values()));
     }

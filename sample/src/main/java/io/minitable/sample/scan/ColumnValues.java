@@ -2,20 +2,15 @@ package io.minitable.sample.scan;
 
 import io.minitable.core.Cells;
 import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sql.tree.Scalar;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the numbers of a column. */
 final class ColumnValues implements Expression {
-    static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final ColumnReference column;
     private @Nullable Vector buffer;
@@ -53,7 +48,7 @@ final class ColumnValues implements Expression {
         return out;
     }
 
-    private static void gather(MemorySegment stored, int width, long base, int[] rows, int count, long[] out) {
+    private static void gather(Bytes stored, int width, long base, int[] rows, int count, long[] out) {
         switch (width) {
             case 1 -> gatherBytes(stored, base, rows, count, out);
             case 2 -> gatherChars(stored, base, rows, count, out);
@@ -62,33 +57,33 @@ final class ColumnValues implements Expression {
         }
     }
 
-    private static void gatherBytes(MemorySegment stored, long base, int[] rows, int count, long[] out) {
+    private static void gatherBytes(Bytes stored, long base, int[] rows, int count, long[] out) {
         for (int i = 0; i < count; i++) {
-            out[i] = base + Byte.toUnsignedLong(stored.get(ValueLayout.JAVA_BYTE, rows[i]));
+            out[i] = base + stored.getByte(rows[i]);
         }
     }
 
-    private static void gatherChars(MemorySegment stored, long base, int[] rows, int count, long[] out) {
+    private static void gatherChars(Bytes stored, long base, int[] rows, int count, long[] out) {
         for (int i = 0; i < count; i++) {
-            out[i] = base + stored.get(CHAR, (long) rows[i] * Character.BYTES);
+            out[i] = base + stored.getChar(rows[i] * Character.BYTES);
         }
     }
 
-    private static void gatherInts(MemorySegment stored, long base, int[] rows, int count, long[] out) {
+    private static void gatherInts(Bytes stored, long base, int[] rows, int count, long[] out) {
         for (int i = 0; i < count; i++) {
-            out[i] = base + Integer.toUnsignedLong(stored.get(INT, (long) rows[i] * Integer.BYTES));
+            out[i] = base + Integer.toUnsignedLong(stored.getInt(rows[i] * Integer.BYTES));
         }
     }
 
-    private static void gatherLongs(MemorySegment stored, int[] rows, int count, long[] out) {
+    private static void gatherLongs(Bytes stored, int[] rows, int count, long[] out) {
         for (int i = 0; i < count; i++) {
-            out[i] = stored.get(LONG, (long) rows[i] * Long.BYTES);
+            out[i] = stored.getLong(rows[i] * Long.BYTES);
         }
     }
 
-    private static void gatherReals(MemorySegment stored, int[] rows, int count, long[] out) {
+    private static void gatherReals(Bytes stored, int[] rows, int count, long[] out) {
         for (int i = 0; i < count; i++) {
-            out[i] = Double.doubleToRawLongBits(Float.intBitsToFloat(stored.get(INT, (long) rows[i] * Float.BYTES)));
+            out[i] = Double.doubleToRawLongBits(Float.intBitsToFloat(stored.getInt(rows[i] * Float.BYTES)));
         }
     }
 

@@ -19,6 +19,8 @@ final class Compiler {
     /** Bounds the buffers, and the depth of the stack. */
     private static final int MAX_NODES = 2000;
 
+    private static final int NODE_BYTES = Selection.BATCH_ROWS * Long.BYTES;
+
     private final boolean mayGiveUp;
     private final ConditionCompiler conditions = new ConditionCompiler(this);
     private final NumberCompiler numbers = new NumberCompiler(this);
@@ -42,6 +44,11 @@ final class Compiler {
 
     boolean mayGiveUp() {
         return mayGiveUp;
+    }
+
+    /** About the memory of its expressions' buffers. */
+    long sizeBytes() {
+        return (long) NODE_BYTES * nodes;
     }
 
     void countNode() {

@@ -12,10 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A source in the course of one scan: the rows that are still wanted, and the columns that have been asked for. */
 final class Frame {
+    /** What a step notes of where each of its rows came from. */
+    private static final int STEP_BYTES_A_ROW = 16;
+
     private final Source source;
     private final @Nullable Block block;
     private final long[] wanted;
     private final Map<Scalar, Computed> columns = new HashMap<>();
+
+    /** How many rows of a top list lie in it, and its size when the first came. */
+    int keptRows;
+
+    long keptBytes;
 
     /** If set, it has fewer rows than {@link #wanted}, which is brought up to date only when it is needed. */
     private @Nullable Selection live;
@@ -82,6 +90,19 @@ final class Frame {
             }
         }
         return computed.values();
+    }
+
+    /** About the memory that it keeps in use. */
+    long sizeBytes() {
+        long bytes = block == null ? (long) STEP_BYTES_A_ROW * source.rowCount() : 0;
+        for (Computed column : columns.values()) {
+            bytes += column.values().sizeBytes();
+        }
+        return bytes;
+    }
+
+    void dropColumns() {
+        columns.clear();
     }
 
     /** The same source with only some of its rows, so that further columns are computed for no others. */

@@ -23,6 +23,7 @@ final class GroupCache {
 
     private final Cache<Shape, List<Entry>> entries;
     private final TimeIndexes indexes;
+    private final WideCodes wideCodes;
 
     /** What two queries must share for the groups of one to serve the other. */
     private record Shape(
@@ -57,10 +58,11 @@ final class GroupCache {
 
     GroupCache(long maxBytes) {
         this.indexes = new TimeIndexes(maxBytes / 4);
+        this.wideCodes = new WideCodes(maxBytes / 8);
         this.entries = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(IDLE_LIMIT)
-                .maximumWeight((maxBytes - maxBytes / 4) / KILOBYTE)
+                .maximumWeight((maxBytes - maxBytes / 4 - maxBytes / 8) / KILOBYTE)
                 .<Shape, List<Entry>>weigher((_, windows) -> Ints.saturatedCast(
                         1 + windows.stream().mapToLong(Entry::sizeBytes).sum() / KILOBYTE))
                 .build();
@@ -69,6 +71,10 @@ final class GroupCache {
     private static List<Entry> withFirst(Entry first, @Nullable List<Entry> others) {
         Stream<Entry> rest = others == null ? Stream.of() : others.stream().filter(entry -> entry.kept != first.kept);
         return Stream.concat(Stream.of(first), rest).limit(MAX_WINDOWS).toList();
+    }
+
+    WideCodes wideCodes() {
+        return wideCodes;
     }
 
     Claim claim(Fragment fragment, ShardView view, Window window) {
@@ -96,6 +102,7 @@ final class GroupCache {
 
     long sizeBytes() {
         return indexes.sizeBytes()
+                + wideCodes.sizeBytes()
                 + KILOBYTE
                         * entries.policy()
                                 .eviction()

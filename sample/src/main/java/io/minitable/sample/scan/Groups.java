@@ -36,6 +36,7 @@ final class Groups {
 
     private final List<Scalar> keys;
     private final List<StringPool> pools;
+    private final WideCodes wideCodes;
     private final GroupTable table;
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
@@ -46,8 +47,12 @@ final class Groups {
     /** The rows that pass a filter. The first lane has them all. */
     record Lane(Scalar filter, Counts rows, List<Input> inputs) {}
 
-    /** {@code nulls} counts the rows of its lane for which an argument is NULL. */
-    record Input(List<Scalar> arguments, Counts nulls, Map<PartialAggregate.Function, Accumulator> states) {}
+    /** {@code nulls} counts the rows of its lane for which an argument is NULL. With a pool, strings come as their numbers. */
+    record Input(
+            List<Scalar> arguments,
+            @Nullable StringPool pool,
+            Counts nulls,
+            Map<PartialAggregate.Function, Accumulator> states) {}
 
     /** An aggregate. It is a count if it has no state. */
     private record Result(
@@ -57,16 +62,18 @@ final class Groups {
         }
     }
 
-    /** Groups with the same pools, one for each key, can be merged. */
-    Groups(Fragment fragment, List<StringPool> pools) {
+    /** Groups with the same pools, one for each result, can be merged. */
+    Groups(Fragment fragment, List<StringPool> pools, WideCodes wideCodes) {
         this.keys = fragment.outputs();
         this.pools = pools;
+        this.wideCodes = wideCodes;
         this.table = new GroupTable(keys.size());
         lane(Constant.TRUE);
-        fragment.aggregates().stream()
+        List<PartialAggregate> aggregates = fragment.aggregates();
+        aggregates.stream()
                 .filter(aggregate -> aggregate.function() != PartialAggregate.Function.COUNT)
-                .forEach(this::result);
-        fragment.aggregates().forEach(aggregate -> results.add(result(aggregate)));
+                .forEach(aggregate -> result(aggregate, pools.get(keys.size() + aggregates.indexOf(aggregate))));
+        aggregates.forEach(aggregate -> results.add(result(aggregate, pools.get(results.size() + keys.size()))));
         makeRoom();
     }
 
@@ -89,16 +96,22 @@ final class Groups {
         return accumulator;
     }
 
-    private Result result(PartialAggregate aggregate) {
+    private Result result(PartialAggregate aggregate, StringPool pool) {
         Scalar filter = Objects.requireNonNullElse(aggregate.filter(), Constant.TRUE);
         List<Scalar> arguments = aggregate.arguments().stream().distinct().toList();
         Predicate<Input> same = input -> input.arguments.equals(arguments);
         if (aggregate.function() != PartialAggregate.Function.COUNT) {
             Lane lane = lane(filter);
-            Input input =
-                    find(lane.inputs, same, () -> new Input(arguments, register(new Counts()), new LinkedHashMap<>()));
+            boolean pooled = aggregate.function() == PartialAggregate.Function.VALUE_COUNTS
+                    && Domain.of(arguments.getFirst()) == Domain.BYTES;
+            Input input = find(
+                    lane.inputs,
+                    same.and(known -> pooled == (known.pool != null)),
+                    () -> new Input(arguments, pooled ? pool : null, register(new Counts()), new LinkedHashMap<>()));
             return new Result(
-                    lane, input, input.states.computeIfAbsent(aggregate.function(), _ -> register(stateOf(aggregate))));
+                    lane,
+                    input,
+                    input.states.computeIfAbsent(aggregate.function(), _ -> register(stateOf(aggregate, input.pool))));
         }
         for (Lane lane : lanes) {
             if (lane.filter.equals(filter) && lane.inputs.stream().anyMatch(same)) {
@@ -113,8 +126,9 @@ final class Groups {
                 lane(arguments.isEmpty() ? filter : new Call("and", conditions, SqlType.BOOLEAN)), null, null);
     }
 
-    private static Accumulator stateOf(PartialAggregate aggregate) {
-        Domain domain = Domain.of(aggregate.arguments().getFirst());
+    private Accumulator stateOf(PartialAggregate aggregate, @Nullable StringPool pool) {
+        SqlType type = aggregate.arguments().getFirst().type();
+        Domain domain = Domain.of(type);
         boolean least = aggregate.function() == PartialAggregate.Function.MIN;
         return switch (aggregate.function()) {
             case COUNT -> throw new IllegalArgumentException("a count has no state");
@@ -122,7 +136,10 @@ final class Groups {
             case MIN, MAX ->
                 domain == Domain.BYTES ? new StringExtremes(least) : new Extremes(least, domain == Domain.FLOAT);
             case CO_MOMENT -> new CoMoments();
-            case VALUE_COUNTS -> new ValueTallies(domain == Domain.FLOAT);
+            case VALUE_COUNTS ->
+                new ValueTallies(
+                        domain == Domain.FLOAT,
+                        pool == null ? null : (numbers, count) -> pool.wideCodes(numbers, count, type, wideCodes));
         };
     }
 

@@ -23,15 +23,17 @@ final class Listing extends AbstractIterator<Pieces> {
     /** Keeps the frames that reach it. */
     static final class Collector implements Sink {
         final Deque<Frame> frames = new ArrayDeque<>();
+        private long heldBytes;
 
         @Override
         public boolean accept(Selection rows) {
+            heldBytes += rows.frame().sizeBytes();
             return frames.add(rows.frame());
         }
 
         @Override
         public long sizeBytes() {
-            return 0;
+            return heldBytes;
         }
     }
 
@@ -49,6 +51,7 @@ final class Listing extends AbstractIterator<Pieces> {
             return endOfData();
         }
         while (found.frames.isEmpty()) {
+            found.heldBytes = 0;
             if (reading != null) {
                 reading.release();
                 reading = null;

@@ -3,12 +3,12 @@ package io.minitable.sample.scan;
 import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar.Variable;
-import java.lang.foreign.MemorySegment;
 
 /** Keeps the rows whose number is in a set: a comparison with a constant, a range, or a list. Floats go by their order. */
 final class Membership extends BatchCondition {
@@ -105,8 +105,7 @@ final class Membership extends BatchCondition {
         return true;
     }
 
-    private static boolean scan(
-            MemorySegment stored, int width, long base, ValueSet inside, ValueSet outside, Selection rows) {
+    private static boolean scan(Bytes stored, int width, long base, ValueSet inside, ValueSet outside, Selection rows) {
         ValueSet tested = inside.runs() <= outside.runs() ? inside : outside;
         if (tested.runs() > RangeScan.maxRuns(width) || tested.last(0) - tested.first(0) < 0) {
             return false;

@@ -1,10 +1,10 @@
 package io.minitable.sample.scan;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -19,8 +19,11 @@ final class MemoryBudget {
     private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 
     private final long limitBytes;
-    private final Semaphore reserve = new Semaphore(1, true);
+
     private final AtomicLong usedBytes = new AtomicLong();
+
+    /** The first has the reserve, and the others wait for it. */
+    private final Queue<Account> line = new ArrayDeque<>();
 
     MemoryBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -49,15 +52,44 @@ final class MemoryBudget {
         /** Gives back all that it holds, waits for the reserve, and does the work with that. */
         <T> T withReserve(Runnable checkpoint, Supplier<T> work) {
             close();
-            while (!Uninterruptibles.tryAcquireUninterruptibly(reserve, BETWEEN_CHECKS)) {
-                checkpoint.run();
-            }
-            ranShort = false;
-            hasReserve = true;
             try {
+                enter();
+                while (!awaitTurn()) {
+                    checkpoint.run();
+                }
+                ranShort = false;
+                hasReserve = true;
                 return work.get();
             } finally {
-                reserve.release();
+                leave();
+            }
+        }
+
+        private void enter() {
+            synchronized (line) {
+                line.add(this);
+            }
+        }
+
+        /** Waits a short while, and says whether it is first in line. */
+        private boolean awaitTurn() {
+            synchronized (line) {
+                try {
+                    if (line.element() != this) {
+                        line.wait(BETWEEN_CHECKS.toMillis());
+                    }
+                } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                    throw SqlState.UNAVAILABLE.error("the node is stopping");
+                }
+                return line.element() == this;
+            }
+        }
+
+        private void leave() {
+            synchronized (line) {
+                line.remove(this);
+                line.notifyAll();
             }
         }
 

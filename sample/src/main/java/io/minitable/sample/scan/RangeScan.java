@@ -1,11 +1,6 @@
 package io.minitable.sample.scan;
 
-import static io.minitable.sample.scan.ColumnValues.CHAR;
-import static io.minitable.sample.scan.ColumnValues.INT;
-import static io.minitable.sample.scan.ColumnValues.LONG;
-
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import io.minitable.sample.block.Bytes;
 
 /**
  * Tests stored values against a few ranges without widening them. Values of one or two bytes are tested eight or four at a
@@ -28,15 +23,15 @@ final class RangeScan {
     }
 
     /** Keeps the rows whose value, {@code base} plus what is stored, is in the set; or else those whose value is not. */
-    static void keep(MemorySegment stored, int width, long base, ValueSet set, boolean inside, Selection rows) {
-        long wholeWords = stored.byteSize() / width / Long.SIZE;
+    static void keep(Bytes stored, int width, long base, ValueSet set, boolean inside, Selection rows) {
+        int wholeWords = stored.size() / width / Long.SIZE;
         int fewRows = width == 1 ? 6 : width == 2 ? 10 : 16;
         for (int i = 0; i < rows.size; i++) {
             long bits = rows.bits[i];
             if (bits == 0) {
                 continue;
             }
-            long offset = (long) rows.words[i] * Long.SIZE * width;
+            int offset = rows.words[i] * Long.SIZE * width;
             boolean whole = Long.bitCount(bits) > fewRows && rows.words[i] < wholeWords;
             long found = 0;
             for (int run = 0; run < set.runs(); run++) {
@@ -49,7 +44,7 @@ final class RangeScan {
         rows.changed();
     }
 
-    private static long word(MemorySegment stored, long offset, int width, long low, long span) {
+    private static long word(Bytes stored, int offset, int width, long low, long span) {
         return switch (width) {
             case 1 -> bytes(stored, offset, low * BYTE_ONES, span * BYTE_ONES);
             case 2 -> chars(stored, offset, low * CHAR_ONES, span * CHAR_ONES);
@@ -58,19 +53,19 @@ final class RangeScan {
         };
     }
 
-    private static long bytes(MemorySegment stored, long offset, long lows, long spans) {
+    private static long bytes(Bytes stored, int offset, long lows, long spans) {
         long found = 0;
         for (int i = 0; i < 8; i++) {
-            long tops = within(stored.get(LONG, offset + i * 8L), lows, spans, BYTE_ONES << 7);
+            long tops = within(stored.getLong(offset + i * 8), lows, spans, BYTE_ONES << 7);
             found = found >>> 8 | ((tops >>> 7) * BYTE_GATHER & -1L << 56);
         }
         return found;
     }
 
-    private static long chars(MemorySegment stored, long offset, long lows, long spans) {
+    private static long chars(Bytes stored, int offset, long lows, long spans) {
         long found = 0;
         for (int i = 0; i < 16; i++) {
-            long tops = within(stored.get(LONG, offset + i * 8L), lows, spans, CHAR_ONES << 15);
+            long tops = within(stored.getLong(offset + i * 8), lows, spans, CHAR_ONES << 15);
             found = found >>> 4 | ((tops >>> 15) * CHAR_GATHER & -1L << 60);
         }
         return found;
@@ -83,19 +78,19 @@ final class RangeScan {
         return ((spans & ~above) | (~(spans ^ above) & lowerBitsFit)) & tops;
     }
 
-    private static long ints(MemorySegment stored, long offset, long low, long span) {
+    private static long ints(Bytes stored, int offset, long low, long span) {
         long outside = 0;
         for (int i = 0; i < Long.SIZE; i++) {
-            long above = Integer.toUnsignedLong(stored.get(INT, offset + i * 4L) - (int) low);
+            long above = Integer.toUnsignedLong(stored.getInt(offset + i * 4) - (int) low);
             outside = outside >>> 1 | ((span - above) & Long.MIN_VALUE);
         }
         return ~outside;
     }
 
-    private static long longs(MemorySegment stored, long offset, long low, long span) {
+    private static long longs(Bytes stored, int offset, long low, long span) {
         long outside = 0;
         for (int i = 0; i < Long.SIZE; i++) {
-            outside = outside >>> 1 | exceeds(stored.get(LONG, offset + i * 8L) - low, span);
+            outside = outside >>> 1 | exceeds(stored.getLong(offset + i * 8) - low, span);
         }
         return ~outside;
     }
@@ -105,15 +100,15 @@ final class RangeScan {
         return (above | (span - above)) & Long.MIN_VALUE;
     }
 
-    private static long some(MemorySegment stored, long offset, int width, long low, long span, long bits) {
+    private static long some(Bytes stored, int offset, int width, long low, long span, long bits) {
         long outside = 0;
         for (long left = bits; left != 0; left &= left - 1) {
-            long at = offset + (long) Long.numberOfTrailingZeros(left) * width;
+            int at = offset + Long.numberOfTrailingZeros(left) * width;
             long value = switch (width) {
-                case 1 -> Byte.toUnsignedLong(stored.get(ValueLayout.JAVA_BYTE, at));
-                case 2 -> stored.get(CHAR, at);
-                case 4 -> Integer.toUnsignedLong(stored.get(INT, at));
-                default -> stored.get(LONG, at);
+                case 1 -> stored.getByte(at);
+                case 2 -> stored.getChar(at);
+                case 4 -> Integer.toUnsignedLong(stored.getInt(at));
+                default -> stored.getLong(at);
             };
             outside |= Long.lowestOneBit(left) & exceeds(value - low, span) >> 63;
         }

@@ -5,7 +5,6 @@ import io.minitable.sample.block.ByteValues;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.PlainColumn;
-import java.lang.foreign.Arena;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
@@ -18,7 +17,7 @@ final class ResultColumns {
         for (int i = 0; i < count; i++) {
             numbers[i] = Bitmaps.get(nulls, i) ? 0 : number.applyAsLong(from + i);
         }
-        return IntegerColumn.of(numbers, nulls, count, Arena.ofAuto());
+        return IntegerColumn.of(numbers, nulls, count);
     }
 
     static FloatColumn floats(int from, int count, long[] nulls, IntToLongFunction bits) {
@@ -26,7 +25,7 @@ final class ResultColumns {
         for (int i = 0; i < count; i++) {
             numbers[i] = Bitmaps.get(nulls, i) ? 0 : Double.longBitsToDouble(bits.applyAsLong(from + i));
         }
-        return FloatColumn.of(numbers, nulls, count, Double.BYTES, Arena.ofAuto());
+        return FloatColumn.of(numbers, nulls, count, Double.BYTES);
     }
 
     static PlainColumn strings(int from, int count, long[] nulls, IntFunction<byte[]> string) {
@@ -36,6 +35,6 @@ final class ResultColumns {
                 strings.set(i, string.apply(from + i));
             }
         }
-        return PlainColumn.of(strings, false, Arena.ofAuto());
+        return PlainColumn.of(strings, false);
     }
 }

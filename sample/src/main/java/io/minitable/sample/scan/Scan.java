@@ -43,11 +43,13 @@ final class Scan {
 
     /** One thread's way from blocks to a sink. */
     final class Worker<S extends Sink> implements Consumer<Slice>, Sink {
+        private final Compiler compiler;
         private final S sink;
         private final Pipeline pipeline;
         private long accountedBytes;
 
         private Worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
+            this.compiler = compiler;
             this.sink = sink;
             this.pipeline = new Pipeline(compiler, filter, steps, deriver, this);
         }
@@ -81,7 +83,7 @@ final class Scan {
         }
 
         private void account() {
-            long growth = sink.sizeBytes() - accountedBytes;
+            long growth = compiler.sizeBytes() + sink.sizeBytes() - accountedBytes;
             accountedBytes += growth;
             memory.add(growth);
         }
@@ -132,11 +134,17 @@ final class Scan {
      */
     Iterator<RowBatch> write(List<Frame> frames, List<? extends Scalar> outputs, boolean related) {
         Queue<RowBatch> written = new ConcurrentLinkedQueue<>();
-        Consumer<Frame> writer = frame -> new Pieces(frame, outputs).forEachRemaining(piece -> {
-            checkpoint.run();
-            memory.add(piece.getCells().size());
-            written.add(piece);
-        });
+        Consumer<Frame> writer = frame -> {
+            new Pieces(frame, outputs).forEachRemaining(piece -> {
+                checkpoint.run();
+                memory.add(piece.getCells().size());
+                written.add(piece);
+            });
+            frame.dropColumns();
+            if (!related) {
+                frame.source().release();
+            }
+        };
         if (related) {
             frames.forEach(writer);
         } else {

@@ -127,12 +127,13 @@ public final class ScanExecutor {
 
         private Groups aggregate(Fragment fragment) {
             List<StringPool> pools =
-                    fragment.outputs().stream().map(_ -> new StringPool()).toList();
+                    fragment.results().stream().map(_ -> new StringPool()).toList();
             try {
                 return scan.run(
                                 fragment,
                                 largestFirst(view.slices()),
-                                (compiler, rows) -> new Aggregator(compiler, new Groups(fragment, pools), rows),
+                                (compiler, rows) ->
+                                        new Aggregator(compiler, new Groups(fragment, pools, cache.wideCodes()), rows),
                                 (into, other) -> into.groups().merge(other.groups()))
                         .groups();
             } catch (MinitableException failure) {

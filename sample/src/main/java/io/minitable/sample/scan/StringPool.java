@@ -6,13 +6,14 @@ import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.Memory;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the strings of one key, so that equal ones have the same number whatever their block's form. The entries of the
+ * Numbers the strings of one key or counted value, so that equal ones have the same number whatever their block's form. The entries of the
  * first dictionary that it meets keep their codes, which spares nearly every row a look-up. Any thread may use it.
  */
 final class StringPool {
@@ -86,7 +87,7 @@ final class StringPool {
             return code;
         }
         if (own == null) {
-            own = new Dictionary(Memory.COLLECTED);
+            own = new Dictionary(Memory.HEAP);
         }
         return adoptedCount + own.add(string, 0, string.length);
     }
@@ -95,6 +96,21 @@ final class StringPool {
         return number < adoptedCount
                 ? requireNonNull(adopted).get((int) number)
                 : requireNonNull(own).get((int) number - adoptedCount);
+    }
+
+    /** The wide codes of the first {@code count} of some numbers, as two halves each. */
+    synchronized long[] wideCodes(long[] numbers, int count, SqlType type, WideCodes cache) {
+        WideCodes.Table first = adopted == null ? null : cache.of(adopted, type);
+        WideCodes.Table rest = own == null ? null : cache.of(own, type);
+        long[] codes = new long[2 * count];
+        for (int i = 0; i < count; i++) {
+            if (numbers[i] < adoptedCount) {
+                requireNonNull(first).copy((int) numbers[i], codes, 2 * i);
+            } else {
+                requireNonNull(rest).copy((int) numbers[i] - adoptedCount, codes, 2 * i);
+            }
+        }
+        return codes;
     }
 
     /** The dictionary whose codes are all the numbers so far, if there is one. */
@@ -120,7 +136,7 @@ final class StringPool {
     }
 
     synchronized long sizeBytes() {
-        long bytes = own == null ? 0 : 48L * own.size() + own.valueBytes() * 3L / 2;
+        long bytes = own == null ? 0 : own.sizeBytes();
         for (int[] numbers : translations.values()) {
             bytes += (long) Integer.BYTES * numbers.length;
         }

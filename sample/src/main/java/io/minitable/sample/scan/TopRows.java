@@ -41,6 +41,7 @@ final class TopRows implements Sink {
     private long[] thresholds = {};
 
     private long keptCount;
+    private long frameBytes;
     private boolean keptAny;
 
     /** What the threads of one query share. */
@@ -182,9 +183,10 @@ final class TopRows implements Sink {
         } else if (rows.isEmpty() || ranking.compare(row, rows.element()) >= 0) {
             return;
         } else {
-            rows.remove();
+            hold(rows.remove().frame, -1);
         }
         rows.add(row);
+        hold(row.frame, 1);
         keptAny = true;
         if (rows.size() == shared.count) {
             thresholds[partition] =
@@ -192,7 +194,17 @@ final class TopRows implements Sink {
         }
     }
 
+    private void hold(Frame frame, int rows) {
+        if (frame.keptRows == 0) {
+            frame.keptBytes = frame.sizeBytes();
+            frameBytes += frame.keptBytes;
+        }
+        frame.keptRows += rows;
+        frameBytes -= frame.keptRows == 0 ? frame.keptBytes : 0;
+    }
+
     void merge(TopRows other) {
+        other.kept.forEach(rows -> rows.forEach(row -> row.frame.keptRows = 0));
         int[] into = partitions.addAll(other.partitions);
         makeRoom();
         for (int partition = 0; partition < other.kept.size(); partition++) {
@@ -220,6 +232,10 @@ final class TopRows implements Sink {
 
     @Override
     public long sizeBytes() {
-        return partitions.sizeBytes() + grouping.sizeBytes() + 64L * kept.size() + keptCount * ranking.rowBytes();
+        return partitions.sizeBytes()
+                + grouping.sizeBytes()
+                + 64L * kept.size()
+                + frameBytes
+                + keptCount * ranking.rowBytes();
     }
 }

@@ -14,6 +14,7 @@ final class ValueTallies implements Accumulator {
 
     private final long seed = ThreadLocalRandom.current().nextLong();
     private final boolean floats;
+    private final @Nullable Widener widener;
 
     /** Open addressing. A slot is a value, and then its group plus one above its count. At most half are taken. */
     private long[] slots = new long[32];
@@ -32,8 +33,15 @@ final class ValueTallies implements Accumulator {
     @SuppressWarnings("ArrayRecordComponent")
     private record ByGroup(int[] starts, long[] values, long[] counts) {}
 
-    ValueTallies(boolean floats) {
+    /** Gives the wide codes of the first {@code count} of some strings' numbers. */
+    interface Widener {
+        long[] widen(long[] numbers, int count);
+    }
+
+    /** Strings come as numbers, and need a widener. */
+    ValueTallies(boolean floats, @Nullable Widener widener) {
         this.floats = floats;
+        this.widener = widener;
     }
 
     @Override
@@ -154,7 +162,11 @@ final class ValueTallies implements Accumulator {
                 count,
                 nulls,
                 group -> ValueCounts.encode(
-                        entries.values, entries.counts, entries.starts[group], entries.starts[group + 1]));
+                        entries.values,
+                        widener != null,
+                        entries.counts,
+                        entries.starts[group],
+                        entries.starts[group + 1]));
     }
 
     private synchronized ByGroup sorted() {
@@ -179,7 +191,9 @@ final class ValueTallies implements Accumulator {
                 entries.counts[place] = count;
             }
         }
-        return entries;
+        return widener == null
+                ? entries
+                : new ByGroup(starts, widener.widen(entries.values, starts[groupCount]), entries.counts);
     }
 
     synchronized void forgetResults() {
@@ -188,6 +202,7 @@ final class ValueTallies implements Accumulator {
 
     @Override
     public long sizeBytes() {
-        return (long) Long.BYTES * slots.length;
+        // Its results take up to as much again.
+        return (long) Long.BYTES * (slots.length + (widener == null ? 2L : 4L) * taken);
     }
 }

@@ -71,7 +71,7 @@ final class BlockFiles {
                 LOG.debug("{} stays in memory", file(number), e);
             }
         }
-        Block block = written.toBlock((bytes, _) -> memory.allocate(bytes));
+        Block block = written.toBlock((bytes, _) -> memory.allocateSegment(bytes));
         unwrittenBytes.addAndGet(written.sizeBytes());
         return use(new StoredBlock(
                 block, number, inBase, leases.now(), Place.MEMORY, () -> memory.freeNow(block.bytes())));

@@ -1,5 +1,6 @@
 package io.minitable.sample.store;
 
+import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -23,11 +24,15 @@ final class NativeMemory implements Memory {
     }
 
     @Override
+    public Bytes allocate(int size) {
+        return Bytes.of(allocateSegment(size));
+    }
+
     @SuppressWarnings("MustBeClosedChecker")
-    public MemorySegment allocate(long bytes) {
+    MemorySegment allocateSegment(long bytes) {
         usedBytes.addAndGet(bytes);
         if (bytes < MIN_ARENA_BYTES) {
-            return COLLECTED.allocate(bytes);
+            return Arena.ofAuto().allocate(bytes, Long.BYTES);
         }
         Arena arena = Arena.ofShared();
         MemorySegment segment = arena.allocate(bytes, Long.BYTES);
@@ -36,8 +41,8 @@ final class NativeMemory implements Memory {
     }
 
     @Override
-    public void free(MemorySegment segment) {
-        leases.retire(0, () -> freeNow(segment));
+    public void free(Bytes bytes) {
+        leases.retire(0, () -> freeNow(bytes.segment()));
     }
 
     void freeNow(MemorySegment segment) {

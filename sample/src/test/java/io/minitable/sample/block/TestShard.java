@@ -19,7 +19,7 @@ public final class TestShard {
 
     /** The columns with these ids are plain, as is a key of one column. Other strings are coded. */
     public TestShard(TableSchema schema, Integer... plainColumns) {
-        columns = new ShardColumns(schema, Memory.COLLECTED, SqlState.UNAVAILABLE::error);
+        columns = new ShardColumns(schema, Memory.HEAP, SqlState.UNAVAILABLE::error);
         columns.dictionaries().restore(new Dictionaries.State(List.of(), Set.of(plainColumns)));
     }
 

@@ -211,7 +211,6 @@ final class RandomScalars {
     PartialAggregate aggregate() {
         Scalar filter = random.nextInt(3) == 0 ? condition(1) : null;
         Scalar number = column(oneOf("small", "whole", "big", "price", "wide", "single", "measure"));
-        Scalar measure = column("measure");
         return switch (random.nextInt(8)) {
             case 0 -> new PartialAggregate(Function.COUNT, List.of(), filter);
             case 1 -> new PartialAggregate(Function.COUNT, List.of(oneOf(anyColumn(), number)), filter);
@@ -228,7 +227,11 @@ final class RandomScalars {
                         call("<", column("wildness"), new Constant((short) RandomTable.WILDEST, SqlType.SMALLINT)));
             default ->
                 new PartialAggregate(
-                        Function.VALUE_COUNTS, List.of(oneOf(column("small"), column("big"), measure)), filter);
+                        Function.VALUE_COUNTS,
+                        List.of(column(oneOf(
+                                "flag", "small", "big", "price", "measure", "day", "local", "at", "coded", "plain",
+                                "bytes", "token"))),
+                        filter);
         };
     }
 }

@@ -22,12 +22,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -150,19 +150,27 @@ final class Twin implements AutoCloseable {
                 int aggregate = values.size() - fragment.outputs().size();
                 boolean counts = aggregate >= 0
                         && fragment.aggregates().get(aggregate).function() == PartialAggregate.Function.VALUE_COUNTS;
-                values.add(comparable(value, counts));
+                values.add(
+                        counts && value instanceof byte[] state
+                                ? entries(state, fragment.aggregates().get(aggregate))
+                                : comparable(value));
             }
             keys.put(values, values.subList(0, fragment.outputs().size()).toString());
         }
         return keys.keySet().stream().sorted(Comparator.comparing(keys::get)).toList();
     }
 
-    private static Object comparable(Object value, boolean isValueCounts) {
-        if (value instanceof byte[] state && isValueCounts) {
-            Map<Long, Long> counts = new TreeMap<>();
-            ValueCounts.decode(state, (code, count) -> counts.merge(code, count, Long::sum));
-            return counts;
-        }
+    private static Map<List<Long>, Long> entries(byte[] state, PartialAggregate aggregate) {
+        Map<List<Long>, Long> counts = new HashMap<>();
+        ValueCounts.decode(
+                state,
+                ValueCounts.hasWideCodes(aggregate.arguments().getFirst().type()),
+                (code, secondHalf, count) ->
+                        assertThat(counts.put(List.of(code, secondHalf), count)).isNull());
+        return counts;
+    }
+
+    private static Object comparable(Object value) {
         return switch (value) {
             case byte[] bytes -> HexFormat.of().formatHex(bytes);
             case Double number -> number + 0.0;

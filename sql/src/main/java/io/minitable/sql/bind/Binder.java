@@ -1,8 +1,6 @@
 package io.minitable.sql.bind;
 
 import io.minitable.core.ColumnType;
-import io.minitable.sql.function.Allowance;
-import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.TypeName;
@@ -18,15 +16,11 @@ public final class Binder {
         BindContext context = new BindContext(namespace, parameters);
         Output output = new QueryBinder(context).bind(query, Scope.EMPTY);
         Relation relation = output.mapValues(context::forClient).project(context);
-        return new BoundQuery(
-                Allowance.share(relation, replacer -> Trees.replaceAll(relation, replacer)),
-                context.parameterTypes(),
-                context.variables());
+        return new BoundQuery(relation, context.parameterTypes(), context.variables());
     }
 
     public static BoundWrite bindWrite(Statement.Write write, Namespace namespace, Parameters parameters) {
-        BoundWrite bound = new WriteBinder(new BindContext(namespace, parameters), write).bind();
-        return Allowance.share(bound, bound::replaceAll);
+        return new WriteBinder(new BindContext(namespace, parameters), write).bind();
     }
 
     public static ColumnType columnType(TypeName name) {

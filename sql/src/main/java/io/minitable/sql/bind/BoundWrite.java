@@ -1,6 +1,5 @@
 package io.minitable.sql.bind;
 
-import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -9,7 +8,6 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.value.PgType;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,39 +23,6 @@ public record BoundWrite(
         List<Binding> returning,
         List<PgType> parameterTypes,
         Variables variables) {
-
-    /** Replaces every part of every expression. */
-    BoundWrite replaceAll(UnaryOperator<Scalar> replacer) {
-        UnaryOperator<Scalar> deep = scalar -> Trees.replace(
-                scalar,
-                part -> replacer.apply(
-                        part instanceof Scalar.Subquery subquery
-                                ? subquery.withRelation(Trees.replaceAll(subquery.relation(), replacer))
-                                : part));
-        Action replaced = switch (action) {
-            case Insert(Relation source, OnConflict conflict) ->
-                new Insert(
-                        Trees.replaceAll(source, replacer),
-                        conflict == null
-                                ? null
-                                : new OnConflict(
-                                        conflict.excluded(),
-                                        mapAll(conflict.assignments(), deep),
-                                        deep.apply(conflict.condition())));
-            case Update update -> new Update(mapAll(update.assignments(), deep), deep.apply(update.condition()));
-            case Delete delete -> new Delete(deep.apply(delete.condition()));
-        };
-        List<Binding> results = returning.stream()
-                .map(result -> new Binding(result.variable(), deep.apply(result.value())))
-                .toList();
-        return new BoundWrite(table, target, replaced, results, parameterTypes, variables);
-    }
-
-    private static List<Assignment> mapAll(List<Assignment> assignments, UnaryOperator<Scalar> mapper) {
-        return assignments.stream()
-                .map(each -> new Assignment(each.column(), mapper.apply(each.value())))
-                .toList();
-    }
 
     public sealed interface Action {}
 

@@ -2,7 +2,6 @@ package io.minitable.sql.emit;
 
 import static java.util.stream.Collectors.joining;
 
-import io.minitable.sql.function.Allowance;
 import io.minitable.sql.function.Literals;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -121,7 +120,7 @@ final class RelationPrinter {
                 && unnest.arrays().getFirst().value() instanceof Scalar.Call call
                 && call.name().equals("generate_series")
                 && call.type().isInteger()
-                && call.arguments().stream().map(Allowance::plain).allMatch(Constant.class::isInstance)
+                && call.arguments().stream().allMatch(Constant.class::isInstance)
                 && call.arguments().getLast() instanceof Constant(Number step, var _)
                 && step.longValue() != 0) {
             return named(

@@ -2,7 +2,7 @@ package io.minitable.sql.execute;
 
 import io.minitable.engine.LoneRow;
 import io.minitable.sql.emit.DuckDbSql;
-import io.minitable.sql.function.Allowance;
+import io.minitable.sql.function.LargeValues;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Trees;
@@ -33,7 +33,7 @@ final class LoneRowQuery {
     }
 
     private static boolean isHeavy(Scalar part) {
-        return part instanceof Scalar.Subquery || (part instanceof Scalar.Call call && Allowance.builds(call));
+        return part instanceof Scalar.Subquery || (part instanceof Scalar.Call call && LargeValues.builds(call));
     }
 
     static String sql(Relation query, LoneRow row) {

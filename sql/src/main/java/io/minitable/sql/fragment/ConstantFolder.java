@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.fetch.EngineValues;
-import io.minitable.sql.function.Allowance;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Relation;
@@ -111,7 +110,6 @@ public final class ConstantFolder {
                         && !(scalar instanceof Constant)
                         && !scalar.type().kind().isArray()
                         && !ArrayFunctions.returnsSet(scalar)
-                        && Allowance.plain(scalar).equals(scalar)
                 ? replacer.apply(scalar)
                 : scalar.map(child -> replaceConstants(child, replacer));
     }

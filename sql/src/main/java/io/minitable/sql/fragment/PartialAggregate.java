@@ -23,7 +23,7 @@ public record PartialAggregate(
         MAX,
         /** Of two doubles, which are the same for a variance: the sum of (x - mean of x) * (y - mean of y). */
         CO_MOMENT,
-        /** How often each value of an integer or a double occurs, as {@link ValueCounts} encodes it. */
+        /** How often each value occurs, of a type that {@link ValueCounts} has codes for. */
         VALUE_COUNTS
     }
 

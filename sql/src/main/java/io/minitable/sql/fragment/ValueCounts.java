@@ -6,11 +6,17 @@ import io.minitable.rpc.Rpc;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Template;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 
 /**
- * The state of {@link PartialAggregate.Function#VALUE_COUNTS}: distinct 64-bit codes, and how often each occurs.
+ * The state of {@link PartialAggregate.Function#VALUE_COUNTS}: distinct codes, and how often each occurs.
+ *
+ * <p>A number, a boolean or a time has a code of 64 bits, which no other value has. A string has a <i>wide</i> code of 128: a
+ * {@code uuid} is its own, and any other has the first half of its SHA-256.
  *
  * <p>An entry is the code and then one byte for the count, or 255 and eight more bytes. Numbers are big-endian.
  */
@@ -19,15 +25,50 @@ public final class ValueCounts {
     public static final int MAX_BYTES = Rpc.MAX_MESSAGE_BYTES / 8 * 7;
 
     private static final int LONG_COUNT = 0xff;
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(ValueCounts::newDigest);
+
+    private static final int LONG_DIGITS = 18;
 
     private ValueCounts() {}
+
+    /** Is given the entries of a state. The second half of a code that is not wide is 0. */
+    public interface WideEntries {
+        void add(long code, long secondHalf, long count);
+    }
+
+    public static boolean hasCodes(SqlType type) {
+        return switch (type.kind()) {
+            case BOOL, INT2, INT4, INT8, FLOAT8, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+            case NUMERIC -> type.isFixedNumeric() && type.precision() <= LONG_DIGITS;
+            default -> hasWideCodes(type);
+        };
+    }
+
+    public static boolean hasWideCodes(SqlType type) {
+        return type.is(PgType.TEXT) || type.is(PgType.VARCHAR) || type.is(PgType.BYTEA) || type.is(PgType.UUID);
+    }
+
+    /** Writes the wide code of a string into two places of an array. */
+    public static void wideCode(byte[] cell, SqlType type, long[] halves, int at) {
+        var code = ByteBuffer.wrap(type.is(PgType.UUID) ? cell : SHA_256.get().digest(cell));
+        halves[at] = code.getLong();
+        halves[at + 1] = code.getLong();
+    }
+
+    private static MessageDigest newDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
 
     /** Is given the entries of a state. */
     public interface Entries {
         void add(long code, long count);
     }
 
-    /** The code of a double, in PostgreSQL's order, with one zero and one NaN. An integer is its own code. */
+    /** The code of a double, in PostgreSQL's order, with one zero and one NaN. Other numbers are their own, without the point. */
     public static long code(double value) {
         return flipNegative(Double.doubleToLongBits(value + 0.0));
     }
@@ -40,18 +81,27 @@ public final class ValueCounts {
         return bits ^ ((bits >> 63) >>> 1);
     }
 
-    /** Encodes the entries from {@code from} up to {@code to}, which may be in any order. */
-    public static byte[] encode(long[] codes, long[] counts, int from, int to) {
+    /**
+     * Encodes the entries from {@code from} up to {@code to}, which may be in any order.
+     *
+     * @param codes has two numbers for each entry if they are wide
+     */
+    public static byte[] encode(long[] codes, boolean wide, long[] counts, int from, int to) {
+        int words = wide ? 2 : 1;
         long size = 0;
         for (int i = from; i < to; i++) {
-            size += Long.BYTES + (counts[i] < LONG_COUNT ? 1 : 1 + Long.BYTES);
+            size += words * Long.BYTES + (counts[i] < LONG_COUNT ? 1 : 1 + Long.BYTES);
         }
         if (size > MAX_BYTES) {
             throw tooLarge();
         }
         var state = ByteBuffer.allocate((int) size);
         for (int i = from; i < to; i++) {
-            state.putLong(codes[i]).put((byte) Math.min(counts[i], LONG_COUNT));
+            state.putLong(codes[words * i]);
+            if (wide) {
+                state.putLong(codes[2 * i + 1]);
+            }
+            state.put((byte) Math.min(counts[i], LONG_COUNT));
             if (counts[i] >= LONG_COUNT) {
                 state.putLong(counts[i]);
             }
@@ -59,18 +109,24 @@ public final class ValueCounts {
         return state.array();
     }
 
+    /** Reads a state whose codes are not wide. */
     public static void decode(byte[] state, Entries entries) {
+        decode(state, false, (code, _, count) -> entries.add(code, count));
+    }
+
+    public static void decode(byte[] state, boolean wide, WideEntries entries) {
         var in = ByteBuffer.wrap(state);
         while (in.hasRemaining()) {
             long code = in.getLong();
+            long secondHalf = wide ? in.getLong() : 0;
             int count = Byte.toUnsignedInt(in.get());
-            entries.add(code, count == LONG_COUNT ? in.getLong() : count);
+            entries.add(code, secondHalf, count == LONG_COUNT ? in.getLong() : count);
         }
     }
 
     /** At least as many as the state has. */
-    public static int mostEntries(byte[] state) {
-        return state.length / (Long.BYTES + 1);
+    public static int mostEntries(byte[] state, boolean wide) {
+        return state.length / ((wide ? 2 : 1) * Long.BYTES + 1);
     }
 
     public static MinitableException tooLarge() {
@@ -79,12 +135,25 @@ public final class ValueCounts {
 
     /** The SQL of the state, given that of a map from the values to their counts. */
     static String sql(String histogram, SqlType type) {
-        String code = type.isInteger()
-                ? "CAST(entry.key AS BIGINT)"
-                : Template.fill(PlanFunction.DOUBLE_CODE, List.of("entry.key"));
-        return ("unhex(list_aggr(list_transform(map_entries(%s), lambda entry: lpad(hex(%s), 16, '0') || CASE WHEN"
+        return ("unhex(list_aggr(list_transform(map_entries(%s), lambda entry: %s || CASE WHEN"
                         + " entry.value < 255 THEN printf('%%02x', entry.value) ELSE printf('ff%%016x', entry.value) END),"
                         + " 'string_agg', ''))")
-                .formatted(histogram, code);
+                .formatted(histogram, hexCode(type));
+    }
+
+    private static String hexCode(SqlType type) {
+        if (hasWideCodes(type)) {
+            return type.is(PgType.UUID)
+                    ? "replace(CAST(entry.key AS VARCHAR), '-', '')"
+                    : "left(sha256(entry.key), 32)";
+        }
+        String code = switch (type.kind()) {
+            case FLOAT8 -> Template.fill(PlanFunction.DOUBLE_CODE, List.of("entry.key"));
+            case DATE -> "entry.key - DATE '1970-01-01'";
+            case TIMESTAMP, TIMESTAMPTZ -> "epoch_us(entry.key)";
+            case NUMERIC -> "replace(CAST(entry.key AS VARCHAR), '.', '')";
+            default -> "entry.key";
+        };
+        return "lpad(hex(CAST(" + code + " AS BIGINT)), 16, '0')";
     }
 }

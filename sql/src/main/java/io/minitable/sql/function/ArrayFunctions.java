@@ -174,7 +174,7 @@ public final class ArrayFunctions {
     private static long maxRows(Invocation call) {
         boolean perRow =
                 call.arguments().stream().anyMatch(argument -> Scalars.contains(argument, Variable.class::isInstance));
-        return Allowance.of(call, perRow ? MAX_SERIES_ROWS_FOR_EACH_ROW : MAX_SERIES_ROWS);
+        return perRow ? MAX_SERIES_ROWS_FOR_EACH_ROW : MAX_SERIES_ROWS;
     }
 
     private static String series(Invocation call, String span, String step, String list) {

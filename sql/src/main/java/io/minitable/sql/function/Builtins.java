@@ -15,7 +15,6 @@ public final class Builtins {
     private static final Registry REGISTRY = new Registry();
 
     static {
-        Allowance.register(REGISTRY);
         LogicFunctions.register(REGISTRY);
         MathFunctions.register(REGISTRY);
         NumericFunctions.register(REGISTRY);

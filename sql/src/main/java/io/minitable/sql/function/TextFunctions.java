@@ -178,18 +178,17 @@ public final class TextFunctions {
      * @param copies how many times the replacement repeats what was matched
      */
     static String boundedReplacement(Invocation call, String template, String matches, long copies) {
-        if (!Allowance.lengthens(call.argument(2))) {
+        if (!LargeValues.lengthens(call.argument(2))) {
             return template;
         }
         String copied = copies > 1 ? " + strlen({0}) * " + (copies - 1) : "";
-        return "CASE WHEN strlen({0}) * strlen({2}) <= " + Allowance.of(call, MAX_BUILT_BYTES) + " THEN " + template
+        return "CASE WHEN strlen({0}) * strlen({2}) <= " + MAX_BUILT_BYTES + " THEN " + template
                 + tooLong(call, "(" + matches + " - 1) * strlen({2})" + copied) + " ELSE " + template + " END";
     }
 
     private static String tooLong(Invocation call, String bytes) {
-        long limit = Allowance.of(call, MAX_BUILT_BYTES);
-        return " WHEN " + bytes + " > " + limit + " THEN "
-                + Template.error(
-                        "54000", call.name() + " would add over " + limit + " bytes, its limit in this statement");
+
+        return " WHEN " + bytes + " > " + MAX_BUILT_BYTES + " THEN "
+                + Template.error("54000", call.name() + " would add over " + MAX_BUILT_BYTES + " bytes");
     }
 }

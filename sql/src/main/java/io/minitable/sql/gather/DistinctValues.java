@@ -18,23 +18,27 @@ final class DistinctValues {
 
     /** A state's entries in the order of their slices. Large counts are cut short, since only small ones are asked for. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Sliced(int[] starts, long[] codes, byte[] counts) {
-        static Sliced of(byte[] state) {
+    private record Sliced(int[] starts, long[] codes, long[] secondHalves, byte[] counts) {
+        static Sliced of(byte[] state, boolean wide) {
             int[] starts = new int[SLICES + 1];
-            ValueCounts.decode(state, (code, _) -> starts[sliceOf(code) + 1]++);
+            ValueCounts.decode(state, wide, (code, secondHalf, _) -> starts[sliceOf(code, secondHalf) + 1]++);
             Arrays.parallelPrefix(starts, Integer::sum);
             int[] next = starts.clone();
-            var sliced = new Sliced(starts, new long[starts[SLICES]], new byte[starts[SLICES]]);
-            ValueCounts.decode(state, (code, count) -> {
-                int place = next[sliceOf(code)]++;
+            var sliced = new Sliced(
+                    starts, new long[starts[SLICES]], new long[wide ? starts[SLICES] : 0], new byte[starts[SLICES]]);
+            ValueCounts.decode(state, wide, (code, secondHalf, count) -> {
+                int place = next[sliceOf(code, secondHalf)]++;
                 sliced.codes[place] = code;
+                if (wide) {
+                    sliced.secondHalves[place] = secondHalf;
+                }
                 sliced.counts[place] = (byte) Math.min(count, Byte.MAX_VALUE);
             });
             return sliced;
         }
 
-        private static int sliceOf(long code) {
-            return (int) CodeCounts.hash(code) & (SLICES - 1);
+        private static int sliceOf(long code, long secondHalf) {
+            return (int) CodeCounts.hash(code, secondHalf) & (SLICES - 1);
         }
 
         int size(int slice) {
@@ -43,14 +47,17 @@ final class DistinctValues {
     }
 
     /** As {@link CodeCounts#frequencies}. The table is for small states. */
-    static long[] frequencies(List<byte[]> states, int most, CodeCounts table) {
-        int entries = states.stream().mapToInt(ValueCounts::mostEntries).sum();
+    static long[] frequencies(List<byte[]> states, boolean wide, int most, CodeCounts table) {
+        int entries = states.stream()
+                .mapToInt(state -> ValueCounts.mostEntries(state, wide))
+                .sum();
         if (entries <= MOST_UNSLICED_ENTRIES) {
             table.reset(entries);
-            states.forEach(state -> ValueCounts.decode(state, table));
+            states.forEach(state -> ValueCounts.decode(state, wide, table));
             return table.frequencies(most);
         }
-        List<Sliced> sliced = states.parallelStream().map(Sliced::of).toList();
+        List<Sliced> sliced =
+                states.parallelStream().map(state -> Sliced.of(state, wide)).toList();
         List<long[]> ofSlices = IntStream.range(0, SLICES)
                 .parallel()
                 .mapToObj(slice -> merged(sliced, slice).frequencies(most))
@@ -68,7 +75,7 @@ final class DistinctValues {
         table.reset((int) Math.min(sizes.getSum(), 4L * sizes.getMax()));
         for (Sliced state : states) {
             for (int i = state.starts[slice]; i < state.starts[slice + 1]; i++) {
-                table.add(state.codes[i], state.counts[i]);
+                table.add(state.codes[i], state.secondHalves.length == 0 ? 0 : state.secondHalves[i], state.counts[i]);
             }
         }
         return table;

@@ -222,7 +222,9 @@ final class Summarizer implements AutoCloseable {
     }
 
     private void countDistinct(Scope scope, int state, List<byte[]> parts) {
-        long[] frequencies = DistinctValues.frequencies(parts, mostTimes, counts);
+        boolean wide = ValueCounts.hasWideCodes(
+                states.get(state).arguments().getFirst().type());
+        long[] frequencies = DistinctValues.frequencies(parts, wide, mostTimes, counts);
         for (int i = 0; i < scope.values.length; i++) {
             if (wanted.summaries().get(i) instanceof Summary.Distinct distinct && distinct.state() == state) {
                 scope.values[i] = frequencies[distinct.times()];

@@ -3,7 +3,7 @@ package io.minitable.sql.plan;
 import io.minitable.sql.estimate.SampleAggregates;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.PartialAggregate;
-import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
@@ -20,26 +20,14 @@ import io.minitable.sql.value.PgType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Expresses the distinct counts and percentiles of one aggregation on a sample as {@linkplain Summary summaries}. Any
- * number of them share one scan, and shards send nine bytes for a value instead of a row.
+ * number of them share one scan, and shards send a short code for a value instead of a row.
  */
 final class Summaries {
-    /** Values of these types are equal exactly when their texts are. */
-    private static final Set<PgType> FINGERPRINTED = Set.of(
-            PgType.TEXT,
-            PgType.VARCHAR,
-            PgType.BOOL,
-            PgType.DATE,
-            PgType.TIME,
-            PgType.TIMESTAMP,
-            PgType.TIMESTAMPTZ,
-            PgType.UUID,
-            PgType.BYTEA);
 
     private final Variables variables;
     private final List<Variant> subsets;
@@ -57,7 +45,7 @@ final class Summaries {
     static boolean covers(Aggregate aggregate) {
         if (isDistinctCount(aggregate)) {
             SqlType type = aggregate.arguments().getFirst().type();
-            return Numbers.isNumber(type) || FINGERPRINTED.contains(type.kind());
+            return Numbers.isNumber(type) || ValueCounts.hasCodes(type) || type.is(PgType.TIME);
         }
         if (!isQuantile(aggregate)) {
             return false;
@@ -96,11 +84,11 @@ final class Summaries {
     private Summary distinct(Aggregate count) {
         Scalar value = count.arguments().getFirst();
         SqlType type = value.type();
-        Scalar code = type.isInteger()
+        Scalar code = ValueCounts.hasCodes(type)
                 ? value
                 : Numbers.isNumber(type) && !type.isFixedNumeric()
                         ? Numbers.asDouble(value)
-                        : PlanFunction.FINGERPRINT.call(SqlType.BIGINT, value);
+                        : new Cast(value, SqlType.TEXT);
         return new Summary.Distinct(
                 state(code, count, false),
                 count.distinct() ? 0 : (int) number(count.arguments().getLast()));

@@ -85,7 +85,8 @@ class MergedStatesTest extends OnCrawlTables {
         Plan plan =
                 tables.prepare("SELECT count(DISTINCT host) FROM docs", "50%").plan(1L);
         var rounds = new Rounds(0, _ -> {
-            throw new AssertionError(ValueCounts.encode(many, many, 0, many.length).length + " bytes were encoded");
+            throw new AssertionError(
+                    ValueCounts.encode(many, false, many, 0, many.length).length + " bytes were encoded");
         });
 
         assertThatThrownBy(() -> rounds.fetch((Read.Partial) plan.reads().getFirst(), many.length))

@@ -7,6 +7,7 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
@@ -72,8 +73,7 @@ final class PlanChecker {
                 case SUM -> assertThat(types).singleElement().matches(Numbers::isNumber);
                 case MIN, MAX -> assertThat(types).hasSize(1);
                 case CO_MOMENT -> assertThat(types).containsExactly(SqlType.DOUBLE, SqlType.DOUBLE);
-                case VALUE_COUNTS ->
-                    assertThat(types).singleElement().matches(type -> type.isInteger() || type.is(PgType.FLOAT8));
+                case VALUE_COUNTS -> assertThat(types).singleElement().matches(ValueCounts::hasCodes);
             }
         }
         Top top = fragment.top();

@@ -1,0 +1,150 @@
+package io.minitable.sample.block;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range of bytes, with little-endian numbers at any offset. A store's lie outside the heap. Those that a query makes lie in
+ * an array, so that the heap bounds them and they go with the query.
+ *
+ * <p>A segment could wrap that array too. But once the JIT compiler has seen both kinds of segment, it reads either slowly.
+ */
+public final class Bytes {
+    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    private static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
+    private final byte @Nullable [] array;
+    private final int start;
+    private final MemorySegment segment;
+    private final int size;
+
+    private Bytes(byte @Nullable [] array, int start, MemorySegment segment, int size) {
+        this.array = array;
+        this.start = start;
+        this.segment = segment;
+        this.size = size;
+    }
+
+    public static Bytes of(byte[] array) {
+        return new Bytes(array, 0, MemorySegment.NULL, array.length);
+    }
+
+    /** The segment lies outside the heap. */
+    public static Bytes of(MemorySegment segment) {
+        return new Bytes(null, 0, segment, Math.toIntExact(segment.byteSize()));
+    }
+
+    /** The segment that it was made of. */
+    public MemorySegment segment() {
+        return segment;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public Bytes slice(int from, int length) {
+        return array == null ? of(segment.asSlice(from, length)) : new Bytes(array, start + from, segment, length);
+    }
+
+    public Bytes from(int offset) {
+        return slice(offset, size - offset);
+    }
+
+    /** Unsigned. */
+    public int getByte(int offset) {
+        return Byte.toUnsignedInt(array == null ? segment.get(JAVA_BYTE, offset) : array[start + offset]);
+    }
+
+    public char getChar(int offset) {
+        return array == null ? segment.get(CHAR, offset) : (char) CHARS.get(array, start + offset);
+    }
+
+    public int getInt(int offset) {
+        return array == null ? segment.get(INT, offset) : (int) INTS.get(array, start + offset);
+    }
+
+    public long getLong(int offset) {
+        return array == null ? segment.get(LONG, offset) : (long) LONGS.get(array, start + offset);
+    }
+
+    public void setByte(int offset, byte value) {
+        if (array == null) {
+            segment.set(JAVA_BYTE, offset, value);
+        } else {
+            array[start + offset] = value;
+        }
+    }
+
+    public void setChar(int offset, char value) {
+        if (array == null) {
+            segment.set(CHAR, offset, value);
+        } else {
+            CHARS.set(array, start + offset, value);
+        }
+    }
+
+    public void setInt(int offset, int value) {
+        if (array == null) {
+            segment.set(INT, offset, value);
+        } else {
+            INTS.set(array, start + offset, value);
+        }
+    }
+
+    public void setLong(int offset, long value) {
+        if (array == null) {
+            segment.set(LONG, offset, value);
+        } else {
+            LONGS.set(array, start + offset, value);
+        }
+    }
+
+    public void get(int offset, byte[] out, int outOffset, int length) {
+        if (array == null) {
+            MemorySegment.copy(segment, JAVA_BYTE, offset, out, outOffset, length);
+        } else {
+            System.arraycopy(array, start + offset, out, outOffset, length);
+        }
+    }
+
+    public void set(int offset, byte[] source, int sourceOffset, int length) {
+        if (array == null) {
+            MemorySegment.copy(source, sourceOffset, segment, JAVA_BYTE, offset, length);
+        } else {
+            System.arraycopy(source, sourceOffset, array, start + offset, length);
+        }
+    }
+
+    /** Copies all of these to the start of others. */
+    void copyTo(Bytes other) {
+        if (array != null) {
+            other.set(0, array, start, size);
+        } else if (other.array != null) {
+            get(0, other.array, other.start, size);
+        } else {
+            other.segment.copyFrom(segment);
+        }
+    }
+
+    /** Whether the bytes from an offset on are those of a part of an array. */
+    boolean matches(int offset, byte[] other, int otherOffset, int length) {
+        if (array != null) {
+            return Arrays.equals(
+                    array, start + offset, start + offset + length, other, otherOffset, otherOffset + length);
+        }
+        MemorySegment wrapped = MemorySegment.ofArray(other);
+        return MemorySegment.mismatch(segment, offset, offset + length, wrapped, otherOffset, otherOffset + length) < 0;
+    }
+}
