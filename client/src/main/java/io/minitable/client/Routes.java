@@ -124,10 +124,14 @@ final class Routes {
         return pieces;
     }
 
-    /** Whether no known tablet boundary lies inside the range. */
-    boolean isWithinOneTablet(KeyRange range) {
+    /** The keys that are believed to share a tablet with the range, or null if a known boundary lies inside it. */
+    @Nullable
+    KeyRange tabletAround(KeyRange range) {
         KeyRangeMap.Part<Route> part = routes.partAt(range.start());
-        return part == null ? routes.overlapping(range).isEmpty() : part.range().encloses(range);
+        if (part == null) {
+            return routes.overlapping(range).isEmpty() ? range : null;
+        }
+        return part.range().encloses(range) ? part.range() : null;
     }
 
     /** Notes that the node did not serve the key, so that the next attempt goes somewhere better. */

@@ -97,7 +97,7 @@ final class TableSession {
     CompletableFuture<Optional<String>> knownLeader(KeyRange keys) {
         return CompletableFuture.supplyAsync(
                 () -> Optional.ofNullable(routes.find(keys.start()))
-                        .filter(_ -> routes.isWithinOneTablet(keys))
+                        .filter(_ -> routes.tabletAround(keys) != null)
                         .map(route -> route.target().getAddress()),
                 environment.loop());
     }

@@ -13,7 +13,7 @@ import java.util.Objects;
 
 /**
  * A table's writes, queued by key range. A write leaves at the next turn, unless the range's window is full, which makes
- * batches grow with the load. The ranges follow the tablets: a queue is divided when it has nothing in flight. On the
+ * batches grow with the load. The ranges follow the tablets: queues are divided or joined when they have nothing in flight. On the
  * loop only.
  */
 final class WriteQueues {
@@ -63,12 +63,16 @@ final class WriteQueues {
         private void takeTurn() {
             hasTurn = false;
             dropExpired();
-            if (routes.isWithinOneTablet(keys)) {
-                if (!sendChain()) {
-                    send(takeBatch(), Order.TOGETHER);
+            if (waiting.isEmpty()) {
+                return;
+            }
+            KeyRange tablet = routes.tabletAround(keys);
+            if (tablet == null) {
+                if (window.isEmpty()) {
+                    replace(List.of(this), routes.pieces(keys));
                 }
-            } else if (window.isEmpty()) {
-                divide();
+            } else if ((tablet.equals(keys) || !join(tablet)) && !sendChain()) {
+                send(takeBatch(), Order.TOGETHER);
             }
         }
 
@@ -93,9 +97,6 @@ final class WriteQueues {
         }
 
         private void send(List<PendingWrite> batch, Order order) {
-            if (batch.isEmpty()) {
-                return;
-            }
             RequestWindow.Request request = window.open(batch, order);
             Runnable stopTimer = turns.timeRequest();
             new WriteDelivery(servers, routes, writer, request, () -> {
@@ -126,14 +127,28 @@ final class WriteQueues {
             }
             return batch;
         }
+    }
 
-        private void divide() {
-            for (KeyRange piece : routes.pieces(keys)) {
-                var queue = new RangeQueue(piece);
-                queue.window.succeed(window);
-                queues.put(piece, queue);
-            }
-            waiting.forEach(WriteQueues.this::add);
+    /** Gives a tablet one queue in place of several, if those have no other keys and nothing in flight. */
+    private boolean join(KeyRange tablet) {
+        List<RangeQueue> parts =
+                queues.overlapping(tablet).stream().map(KeyRangeMap.Part::value).toList();
+        boolean canJoin = parts.stream().allMatch(part -> tablet.encloses(part.keys) && part.window.isEmpty());
+        if (canJoin) {
+            replace(parts, List.of(tablet));
+        }
+        return canJoin;
+    }
+
+    private void replace(List<RangeQueue> idle, List<KeyRange> ranges) {
+        for (KeyRange keys : ranges) {
+            var queue = new RangeQueue(keys);
+            idle.forEach(earlier -> queue.window.succeed(earlier.window));
+            queues.put(keys, queue);
+        }
+        for (RangeQueue earlier : idle) {
+            earlier.waiting.forEach(this::add);
+            earlier.waiting.clear();
         }
     }
 }

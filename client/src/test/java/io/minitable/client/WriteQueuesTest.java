@@ -265,6 +265,22 @@ class WriteQueuesTest {
         assertHalvesWriteUnderDifferentIds();
     }
 
+    @Test
+    void theQueuesOfMergedTabletsBecomeOneThatKeepsTheirDoubts() {
+        WriteRequest.GivenUp lateCopy = leaveInDoubt("a7");
+        var _ = write("b");
+        TabletRoute.Builder merged = routes.getRoutes(1).toBuilder()
+                .setEpoch(1)
+                .setKeys(Messages.of(new KeyRange(Key.of("a"), Key.of("c"))));
+        answer(2, WriteResponse.newBuilder().setRedirect(Redirect.newBuilder().addRoutes(merged)));
+        commit(3);
+
+        var _ = untilMiss("b1", "a7");
+
+        assertThat(arrivals.getLast().keys()).containsExactly("b1", "a7");
+        assertThat(arrivals.getLast().request.getGivenUpList()).containsExactly(lateCopy);
+    }
+
     private WriteRequest.GivenUp leaveInDoubt(String key) {
         CompletableFuture<WriteResult> givenUp = write(key);
         arrivals.get(0).answer.completeExceptionally(SqlState.OUTCOME_UNKNOWN.error("the leader changed"));
