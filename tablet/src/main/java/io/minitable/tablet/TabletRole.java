@@ -121,7 +121,7 @@ public final class TabletRole implements Role {
 
     /** The tablets as the forwarder sees them. Use it on the loop. */
     public LocalTablets tablets() {
-        return new CommittedTablets(replicas, ticker, clock);
+        return new CommittedTablets(replicas, ticker);
     }
 
     private boolean isDiskFull() {

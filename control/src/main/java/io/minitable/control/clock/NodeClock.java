@@ -47,17 +47,20 @@ public final class NodeClock implements ClusterClock {
     }
 
     @Override
-    public long lowerBoundMicros() {
-        ClockEstimate known = estimate;
-        return known == null
-                ? 0
-                : Math.min(known.lowerAt(nanoTime.getAsLong()), known.latest().getCeilingMicros());
-    }
+public Bounds bounds() {
+    ClockEstimate known = estimate;
+    long nowNanos = nanoTime.getAsLong();
+    return known == null ? new Bounds(0, 0, 0) : new Bounds(ClusterClock.eraOf(known.latest()), Math.min(known.lowerAt(nowNanos), known.latest().getCeilingMicros()), known.upperAt(nowNanos));
+}
+
+@Override
+public long lowerBoundMicros() {
+    return bounds().lowerMicros();
+}
 
     @Override
     public long upperBoundMicros() {
-        ClockEstimate known = estimate;
-        return known == null ? 0 : known.upperAt(nanoTime.getAsLong());
+        return bounds().upperMicros();
     }
 
     @Override
@@ -69,7 +72,12 @@ public final class NodeClock implements ClusterClock {
                 : OptionalLong.of(Math.max(0, known.upperAt(nanoTime.getAsLong()) - timestamp) + missed);
     }
 
-    /** A reading that the cluster's clock has not passed, for a new leader to carry on from. */
+    @Override
+public synchronized OptionalLong maxAgeMicros(long era, long timestamp) {
+    return era == ClusterClock.eraOf(latest()) ? maxAgeMicros(timestamp) : OptionalLong.empty();
+}
+
+/** A reading that the cluster's clock has not passed, for a new leader to carry on from. */
     public Optional<ClockReading> upperBound() {
         return Optional.ofNullable(missedMicros() > 0 ? null : estimate)
                 .map(known -> known.latest().toBuilder()

@@ -11,9 +11,10 @@ import java.util.stream.IntStream;
 /**
  * The cluster's time during one leader's epoch: a start, plus the leader's monotonic clock.
  *
+ * @param run random, and new whenever the clock starts again, as old copies of the controllers repeat epochs
  * @param unbrokenSinceMicros the ages of earlier timestamps are unknown
  */
-public record Timeline(Run run, long epoch, long startNanos, long startMicros, long unbrokenSinceMicros) {
+public record Timeline(long run, long epoch, long startNanos, long startMicros, long unbrokenSinceMicros) {
     /**
      * How far ahead the ceiling is set. Timestamps follow real time for about this long without controllers, and a
      * restart that takes less leaves the clock ahead of the date by the difference.
@@ -25,10 +26,10 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
     /** Room for the writes that a tablet takes until it hears of a leap. */
     private static final long LEAP_MARGIN_MICROS = 100_000;
 
-    /** The epochs since the clock last started again. Their id is random, as old copies of the controllers repeat epochs. */
-    public record Run(long id, long sinceMicros) {}
+    /** Writes go on at the ceiling, each a microsecond after the last. A clock that starts again leaves them this much room. */
+private static final long OVERRUN_MICROS = 1_000_000;
 
-    /**
+/**
      * What one controller said about the time, in answer to a question that was asked at {@code askedNanos}.
      *
      * @param upperBound its upper bound on the cluster's time, if it has a clock
@@ -47,7 +48,7 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
                 .filter(start -> start >= last.getCeilingMicros() - HEADROOM_MICROS)
                 .min(Long::compare)
                 .map(start -> new Timeline(
-                        new Run(last.getRun(), last.getRunSinceMicros()),
+                        last.getRun(),
                         last.getEpoch() + 1,
                         nowNanos,
                         start,
@@ -63,8 +64,8 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
                 .map(witness -> witness.wallClockMicros() + (nowNanos - witness.askedNanos()) / 1_000)
                 .sorted()
                 .toList();
-        long start = Math.max(last.getCeilingMicros() + ClusterClock.OVERRUN_MICROS, dates.get((dates.size() - 1) / 2));
-        return new Timeline(new Run(runId, start), last.getEpoch() + 1, nowNanos, start, start);
+        long start = Math.max(last.getCeilingMicros() + OVERRUN_MICROS, dates.get((dates.size() - 1) / 2));
+        return new Timeline(runId, last.getEpoch() + 1, nowNanos, start, start);
     }
 
     /** The earliest date of a majority of the controllers whose dates are close together. */
@@ -95,7 +96,7 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
 
     /** Whether a node's reading is of a clock that this one does not follow from, and could be mistaken for. */
     public boolean hasForgotten(ClockReading followed, long ceilingMicros) {
-        return followed.getRun() == run.id()
+        return followed.getRun() == run
                 ? followed.getEpoch() > epoch || followed.getCeilingMicros() > ceilingMicros
                 : followed.getEpoch() >= epoch || followed.getCeilingMicros() >= unbrokenSinceMicros;
     }
@@ -107,8 +108,8 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
     /** What has to be committed before this timeline's time is given out. */
     public ClockState state(long nowNanos) {
         return ClockState.newBuilder()
-                .setRun(run.id())
-                .setRunSinceMicros(run.sinceMicros())
+                .setRun(run)
+                
                 .setEpoch(epoch)
                 .setCeilingMicros(nowMicros(nowNanos) + HEADROOM_MICROS)
                 .setUnbrokenSinceMicros(unbrokenSinceMicros)
@@ -118,7 +119,7 @@ public record Timeline(Run run, long epoch, long startNanos, long startMicros, l
     /** The time may be past the ceiling, for a leader that was paused or is cut off. Nodes then stop at the ceiling. */
     public ClockReading read(long nowNanos, long ceilingMicros) {
         return ClockReading.newBuilder()
-                .setRun(run.id())
+                .setRun(run)
                 .setEpoch(epoch)
                 .setNowMicros(nowMicros(nowNanos))
                 .setCeilingMicros(ceilingMicros)

@@ -82,7 +82,7 @@ public final class Leadership implements ControlContext {
             leader().ifPresent(this::resign);
         }
         if (log == null && changed != null && changed.isLeader()) {
-            TermLog begun = new TermLog(changed);
+            TermLog begun = new TermLog(environment, changed);
             log = begun;
             environment.loop().execute(() -> takeOver(begun));
         }
@@ -169,11 +169,6 @@ public final class Leadership implements ControlContext {
     @Override
     public ClockReading clock() {
         return requireLeader().clock();
-    }
-
-    @Override
-    public boolean isClockInDoubt() {
-        return requireLeader().isClockInDoubt();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.minitable.control.group;
 
+import java.util.SplittableRandom;
+import io.minitable.rpc.Environment;
 import com.google.protobuf.ByteString;
 import io.minitable.control.leader.ControlLog;
 import io.minitable.control.state.ControlState;
@@ -15,11 +17,16 @@ import java.util.function.Supplier;
 
 /** The group's log as one leadership may use it. Nothing that was decided in one term is proposed in another. */
 final class TermLog implements ControlLog {
-    private final ReplicatedGroup<ControlResult> group;
+    /** Small enough that ids stay behind the cluster's time in microseconds, to which they skip at a break. */
+private static final int MAX_GAP = 100_000;
+
+private final Environment environment;
+private final ReplicatedGroup<ControlResult> group;
     private final long term;
     private boolean closed;
 
-    TermLog(ReplicatedGroup<ControlResult> group) {
+    TermLog(Environment environment, ReplicatedGroup<ControlResult> group) {
+this.environment = environment;
         this.group = group;
         this.term = group.term();
     }
@@ -35,7 +42,7 @@ final class TermLog implements ControlLog {
     @Override
     public CompletableFuture<ControlResult> propose(ControlCommand.Builder command) {
         ByteString bytes =
-                command.setFormatVersion(ControlState.FORMAT_VERSION).build().toByteString();
+                command.setFormatVersion(ControlState.FORMAT_VERSION).setGap(unpredictableGap()).build().toByteString();
         if (bytes.size() > ReplicatedGroup.MAX_COMMAND_BYTES) {
             return CompletableFuture.failedFuture(
                     SqlState.LIMIT_EXCEEDED.error("the change is too large for the controllers' log"));
@@ -48,8 +55,13 @@ final class TermLog implements ControlLog {
         });
     }
 
-    @Override
-    public CompletableFuture<Void> barrier() {
+    /** A machine that is restored with its memory repeats its random numbers, but not the nanosecond at which it proposes. */
+private int unpredictableGap() {
+    return new SplittableRandom(environment.self().getId() ^ environment.loop().nanoTime()).nextInt(1, MAX_GAP);
+}
+
+@Override
+public CompletableFuture<Void> barrier() {
         return whileLeading(group::readBarrier);
     }
 

@@ -11,19 +11,24 @@ import java.util.TreeMap;
 
 /** The keeper's replicated state. Commands may come late or twice, and never lower anything. */
 final class Ledger {
-    private final SortedMap<Long, Long> watermarks = new TreeMap<>();
+    private final SortedMap<Long, WatermarkRecord> watermarks = new TreeMap<>();
     /** A table starts from here, so that one which replaces another of its name does not go back in time. */
     private long retired;
 
     long watermark(long tableId) {
-        return watermarks.getOrDefault(tableId, retired);
-    }
+        WatermarkRecord record = watermarks.get(tableId);
+return record == null ? retired : record.getWatermark();
+}
+
+long agedSince(long tableId) {
+return watermarks.getOrDefault(tableId, WatermarkRecord.getDefaultInstance()).getAgedSince();
+}
 
     void apply(WatermarkRecords command, CatalogEditor editor) {
         for (WatermarkRecord record : command.getTablesList()) {
             editor.catalog().table(record.getTableId()).ifPresent(table -> {
                 if (record.getWatermark() >= watermark(table.id())) {
-                    watermarks.put(table.id(), record.getWatermark());
+                    watermarks.put(table.id(), record.toBuilder().clearReadyBandIds().setAgedSince(Math.max(record.getAgedSince(), agedSince(table.id()))).build());
                     markReady(table.descriptor(), record.getReadyBandIdsList(), editor);
                 }
             });
@@ -50,15 +55,12 @@ final class Ledger {
     }
 
     WatermarkRecords snapshot() {
-        WatermarkRecords.Builder state = WatermarkRecords.newBuilder().setRetired(retired);
-        watermarks.forEach(
-                (id, watermark) -> state.addTablesBuilder().setTableId(id).setWatermark(watermark));
-        return state.build();
-    }
+        return WatermarkRecords.newBuilder().setRetired(retired).addAllTables(watermarks.values()).build();
+}
 
     void restore(WatermarkRecords state) {
         retired = state.getRetired();
         watermarks.clear();
-        state.getTablesList().forEach(table -> watermarks.put(table.getTableId(), table.getWatermark()));
+        state.getTablesList().forEach(table -> watermarks.put(table.getTableId(), table));
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.control.keeper;
 
+import io.minitable.rpc.cluster.ClusterClock;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
@@ -164,12 +165,11 @@ public final class WatermarkKeeper implements ControlPlugin {
 
     /**
      * A tablet that has not started may be made again, and its successor would not know which timestamps it had closed.
-     * A frontier that is ahead of the clock is from before the controllers went back in time, and would pass for new.
-     * One that is a little behind it may be too, so none counts while the clock is in doubt.
+     * A frontier can be a little ahead of the clock, by the error of a tablet's bounds.
      */
     private Optional<WatermarkRecord> next(Catalog.Table table) {
-        return WatermarkRule.next(table.descriptor(), reports, ledger.watermark(table.id()))
-                .filter(record -> record.getWatermark() <= context.clock().getNowMicros() && !context.isClockInDoubt())
+        return WatermarkRule.next(table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()))
+                .filter(record -> record.getWatermark() <= context.clock().getNowMicros() )
                 .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()));
     }
 
@@ -208,7 +208,7 @@ public final class WatermarkKeeper implements ControlPlugin {
     private TableWatermark describe(long tableId) {
         long watermark = ledger.watermark(tableId);
         TableWatermark.Builder message =
-                TableWatermark.newBuilder().setTableId(tableId).setWatermark(watermark);
+                TableWatermark.newBuilder().setTableId(tableId).setWatermark(watermark).setAgedSince(ledger.agedSince(tableId));
         TableDescriptor table = context.catalog()
                 .table(tableId)
                 .map(Catalog.Table::descriptor)

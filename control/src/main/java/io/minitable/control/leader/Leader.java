@@ -133,10 +133,6 @@ public final class Leader {
         return time.read();
     }
 
-    public boolean isClockInDoubt() {
-        return time.isInDoubt(nodes::hasHeardEveryone);
-    }
-
     /** A leader that cannot raise the ceiling has probably been deposed, so it sends nodes elsewhere. */
     private ClockReading clockUnderCeiling() {
         ClockReading reading = clock();

@@ -19,9 +19,6 @@ final class Timekeeper {
     private static final long MAX_MICROS_BEHIND_DATE = 1_000_000;
     private static final Duration BETWEEN_ASKING_DATES = Duration.ofSeconds(1);
 
-    /** By then every node in reach has sent several heartbeats. */
-    private static final long YOUNG_RUN_MICROS = 5_000_000;
-
     private final Term term;
     private final Supplier<CompletableFuture<OptionalLong>> agreedDate;
     private final Suspensions suspensions;
@@ -81,7 +78,7 @@ final class Timekeeper {
         return date - nowMicros() > MAX_MICROS_BEHIND_DATE;
     }
 
-    /** Makes sure that a timestamp which a tablet gave out too early passes for no newer than it is. */
+    /** Spares watermarks the wait for a timestamp that a tablet gave out too early. */
     void leapOver(long timestamp) {
         if (timestamp >= timeline().unbrokenSinceMicros() && !leaping) {
             LOG.warn("A tablet has timestamps that the clock had not reached, so the clock leaps over them");
@@ -114,12 +111,6 @@ final class Timekeeper {
                     .inEpochAfter(Math.max(epoch, timeline.epoch())));
         }
         return term.tryAgain();
-    }
-
-    /** Whether the clock may be about to leap. One that has just started again may be behind a node that has not been heard. */
-    boolean isInDoubt(BooleanSupplier hasHeardEveryone) {
-        return leaping
-                || (nowMicros() - timeline.run().sinceMicros() < YOUNG_RUN_MICROS && !hasHeardEveryone.getAsBoolean());
     }
 
     /** Controllers that are restored with their memory never start again, so only their clock shows that they went back. */

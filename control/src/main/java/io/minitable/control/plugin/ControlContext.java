@@ -43,9 +43,6 @@ public interface ControlContext {
     /** The cluster's time. Send it with a watermark, for {@link io.minitable.rpc.cluster.ClusterClock#observe}. */
     ClockReading clock();
 
-    /** Whether nodes may have given timestamps that {@link #clock} has not reached, and is about to leap over. */
-    boolean isClockInDoubt();
-
     /** The nodes with this role, oldest first. An identity that is not among them is gone. */
     List<Member> nodes(NodeRole role);
 

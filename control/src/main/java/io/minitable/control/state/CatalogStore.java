@@ -20,9 +20,20 @@ final class CatalogStore implements CatalogEditor {
     /** The catalog travels whole to every node. */
     private static final int MAX_CATALOG_BYTES = 8 << 20;
 
-    private Catalog catalog =
+    /** More commands than restored controllers can carry out before a node tells them that they went back. */
+private static final int RECENT_GAPS = 16;
+
+private Catalog catalog =
             new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
     private long nextId = 1;
+private int idGap;
+private int versionGap;
+
+/** The command's first id, and its first version, come after a gap of this size. */
+void beginCommand(int gap) {
+    idGap = gap;
+    versionGap = gap;
+}
 
     @Override
     public Catalog catalog() {
@@ -31,8 +42,19 @@ final class CatalogStore implements CatalogEditor {
 
     @Override
     public long nextId() {
-        return nextId++;
+        if (idGap > 0) {
+    // Nodes learn of the gap with the next version, which is the first to count these ids as given out.
+    CatalogState.Builder next = catalog.state().toBuilder();
+    next.addRecentIdGapsBuilder().setFrom(nextId).setTo(nextId + idGap);
+    if (next.getRecentIdGapsCount() > RECENT_GAPS) {
+        next.setIdsInOlderGaps(next.getIdsInOlderGaps() + size(List.of(next.getRecentIdGaps(0)))).removeRecentIdGaps(0);
     }
+    catalog = new Catalog(next.build());
+    nextId += idGap;
+    idGap = 0;
+}
+return nextId++;
+}
 
     long peekNextId() {
         return nextId;
@@ -43,21 +65,22 @@ final class CatalogStore implements CatalogEditor {
         List<TableDescriptor> tables = new ArrayList<>(catalog.state().getTablesList());
         tables.removeIf(other -> other.getName().equals(table.getName()));
         boolean needsOrdinal =
-                catalog.table(table.getId()).isEmpty() && catalog.state().getSkippedIdsCount() > 0;
-        tables.add(needsOrdinal ? table.toBuilder().setOrdinal(idsGivenOut()).build() : table);
+                catalog.table(table.getId()).isEmpty() && idsLeftOut() > 0;
+        tables.add(needsOrdinal ? table.toBuilder().setOrdinal(nextId - 1 - idsLeftOut()).build() : table);
         tables.sort(Comparator.comparing(TableDescriptor::getName));
         publish(catalog.state().toBuilder().clearTables().addAllTables(tables));
     }
 
-    private long idsGivenOut() {
-        return nextId
-                - 1
-                - catalog.state().getSkippedIdsList().stream()
-                        .mapToLong(span -> span.getTo() - span.getFrom())
-                        .sum();
-    }
+    private long idsLeftOut() {
+    CatalogState state = catalog.state();
+    return size(state.getSkippedIdsList()) + size(state.getRecentIdGapsList()) + state.getIdsInOlderGaps();
+}
 
-    void remove(TableDescriptor table) {
+private static long size(List<Skipped> gaps) {
+    return gaps.stream().mapToLong(gap -> gap.getTo() - gap.getFrom()).sum();
+}
+
+void remove(TableDescriptor table) {
         publish(catalog.state().toBuilder()
                 .removeTables(catalog.state().getTablesList().indexOf(table)));
     }
@@ -65,7 +88,7 @@ final class CatalogStore implements CatalogEditor {
     void setRoles(Collection<SqlRole> roles) {
         CatalogState.Builder next = catalog.state().toBuilder().clearRoles().addAllRoles(roles);
         if (!next.getRolesList().equals(catalog.state().getRolesList())) {
-            publish(next.setRolesVersion(catalog.version() + 1));
+            publish(next.setRolesVersion(catalog.version() + 1 + versionGap));
         }
     }
 
@@ -79,7 +102,9 @@ final class CatalogStore implements CatalogEditor {
 
     /** Moves the id counter and the version past any that a forgotten history may have given out, and notes the gaps. */
     void skipTo(long target) {
-        CatalogState.Builder next = catalog.state().toBuilder();
+CatalogState.Builder next = catalog.state().toBuilder()
+    .addAllSkippedIds(catalog.state().getRecentIdGapsList()).clearRecentIdGaps()
+    .addAllSkippedVersions(catalog.state().getRecentVersionGapsList()).clearRecentVersionGaps();
         if (target > nextId) {
             next.addSkippedIdsBuilder().setFrom(nextId).setTo(target);
             nextId = target;
@@ -146,8 +171,15 @@ final class CatalogStore implements CatalogEditor {
 
     private void publish(CatalogState.Builder next) {
         if (!next.build().equals(catalog.state())) {
-            catalog = new Catalog(
-                    next.setVersion(catalog.version() + 1).setNextId(nextId).build());
+            long version = catalog.version() + 1 + versionGap;
+if (versionGap > 0) {
+    next.addRecentVersionGapsBuilder().setFrom(catalog.version() + 1).setTo(version);
+}
+if (next.getRecentVersionGapsCount() > RECENT_GAPS) {
+    next.removeRecentVersionGaps(0);
+}
+versionGap = 0;
+catalog = new Catalog(next.setVersion(version).setNextId(nextId).build());
         }
     }
 }

@@ -80,7 +80,7 @@ public final class Catalog {
 
     /** Whether the version is this one, an earlier one of the same history, or a forgotten one that has been recalled. */
     public boolean accountsFor(long version) {
-        return (version <= version() && !isAmong(version, state.getSkippedVersionsList()))
+        return (version <= version() && !isAmong(version, state.getSkippedVersionsList()) && !isAmong(version, state.getRecentVersionGapsList()))
                 || state.getRecalledVersionsList().contains(version);
     }
 
@@ -91,7 +91,7 @@ public final class Catalog {
 
     /** Whether the id can only have been given out by a history that the controllers have forgotten. */
     public boolean isForgotten(long id) {
-        return isAmong(id, state.getSkippedIdsList());
+        return isAmong(id, state.getSkippedIdsList()) || isAmong(id, state.getRecentIdGapsList());
     }
 
     /** Whether the controllers may have gone back in time since they gave out the id. */

@@ -49,9 +49,10 @@ public final class WatermarkReading {
                 .anyMatch(replica -> replica.getShardId() == shardId && replica.getNodeId() == nodeId);
     }
 
-    /** No less than the time since cluster time showed the timestamp, as of this call. Empty if that is unknown. */
+    /** No less than the age, as of this call, of any write to these tables above the timestamp. Empty if that is unknown. */
     public OptionalLong maxAgeMicros(long timestamp) {
-        return clock.maxAgeMicros(timestamp);
+        return reply.getTablesList().stream().anyMatch(table -> timestamp < table.getAgedSince())
+ ? OptionalLong.empty() : clock.maxAgeMicros(ClusterClock.eraOf(reply.getClock()), timestamp);
     }
 
     private TableWatermark table(long tableId) {

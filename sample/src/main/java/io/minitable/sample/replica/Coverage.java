@@ -1,5 +1,7 @@
 package io.minitable.sample.replica;
 
+import java.util.Optional;
+import io.minitable.protocol.ClockEra;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -17,7 +19,9 @@ final class Coverage {
     /** Covers the same keys as the floors, and is nowhere below them. */
     private final KeyRangeMap<Long> frontiers = new KeyRangeMap<>();
 
-    private @Nullable Window window;
+    private final CommonEra era;
+
+private @Nullable Window window;
 
     /**
      * The timestamps at which the band can be read, provided that no range is missing.
@@ -39,6 +43,7 @@ final class Coverage {
     /** Coverage as a checkpoint has it. */
     Coverage(KeyRange keys, KeyRangeMap<Long> savedFloors, KeyRangeMap<Long> savedFrontiers) {
         this.keys = keys;
+this.era = new CommonEra(keys);
         for (Part<Long> floor : savedFloors.within(keys)) {
             install(floor.range(), floor.value());
             savedFrontiers.within(floor.range()).forEach(part -> frontiers.put(part.range(), part.value()));
@@ -46,13 +51,14 @@ final class Coverage {
     }
 
     /** Raises the frontiers that a segment connects to. The caller must store the fresh changes in the same task. */
-    Outcome acceptSegment(KeyRange range, long from, long to, List<RowChange> changes) {
+    Outcome acceptSegment(KeyRange range, long from, long to, ClockEra segmentEra, List<RowChange> changes) {
         if (window != null && window.slowest.overlaps(range)) {
             window = null;
         }
         // Each tablet sends a segment for each band at each tick, and nearly all of them follow on from its last.
         if (from <= to && frontiers.replace(range, from, to)) {
-            return new Outcome(changes, List.of());
+            era.reached(range, segmentEra);
+return new Outcome(changes, List.of());
         }
         List<Part<Long>> parts = frontiers.within(range);
         List<Gap> gaps = new ArrayList<>();
@@ -61,8 +67,9 @@ final class Coverage {
         for (Part<Long> part : parts) {
             if (part.value() < from) {
                 gaps.add(new Gap(part.range(), OptionalLong.of(part.value())));
-            } else if (part.value() < to) {
-                frontiers.put(part.range(), to);
+            } else if (part.value() <= to) {
+frontiers.put(part.range(), to);
+era.reached(part.range(), segmentEra);
             }
         }
         return new Outcome(fresh, gaps);
@@ -101,6 +108,7 @@ final class Coverage {
     void install(KeyRange range, long at) {
         floors.put(range, at);
         frontiers.put(range, at);
+era.forget(range);
         window = null;
     }
 
@@ -116,7 +124,11 @@ final class Coverage {
         return !lower.isEmpty();
     }
 
-    KeyRangeMap<Long> frontiers() {
+    Optional<ClockEra> era() {
+return era.get();
+}
+
+KeyRangeMap<Long> frontiers() {
         return frontiers.copy();
     }
 

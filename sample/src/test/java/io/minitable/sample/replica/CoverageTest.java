@@ -3,6 +3,7 @@ package io.minitable.sample.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.minitable.protocol.ClockEra;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -107,7 +108,7 @@ class CoverageTest {
                 }
             }
         }
-        Coverage.Outcome outcome = fast.acceptSegment(range(start, end), from, to, changes);
+        Coverage.Outcome outcome = fast.acceptSegment(range(start, end), from, to, ClockEra.getDefaultInstance(), changes);
         assertThat(outcome.fresh()).isEqualTo(fresh);
         for (int key = start; key < end; key++) {
             Key position = Key.of(key);
@@ -128,7 +129,7 @@ class CoverageTest {
     @Example
     void progressOfOneHalfSaysNothingOfTheOther() {
         coverage.install(range(0, KEYS), 10);
-        coverage.acceptSegment(range(0, 6), 10, 50, List.of());
+        coverage.acceptSegment(range(0, 6), 10, 50, ClockEra.getDefaultInstance(), List.of());
 
         assertThat(coverage.window().contains(11)).isFalse();
         assertThat(coverage.window().slowest()).isEqualTo(range(6, KEYS));
@@ -139,7 +140,7 @@ class CoverageTest {
         coverage.install(range(0, KEYS), 10);
         coverage.withdraw(range(3, 4));
 
-        assertThat(coverage.acceptSegment(range(0, KEYS), 10, 11, List.of(change(3, 11)))
+        assertThat(coverage.acceptSegment(range(0, KEYS), 10, 11, ClockEra.getDefaultInstance(), List.of(change(3, 11)))
                         .fresh())
                 .isEmpty();
         assertThat(coverage.window().contains(10)).isFalse();

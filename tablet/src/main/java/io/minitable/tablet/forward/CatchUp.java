@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.protocol.ClockEra;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Gap;
 import io.minitable.protocol.Lineage;
@@ -42,8 +43,9 @@ final class CatchUp {
         running = true;
         TabletView view = step.source.tablet().view();
         Lineage lineage = step.source.tablet().lineage();
+ClockEra era = step.source.tablet().era();
         context.reader()
-                .call(() -> read(view, lineage, step.feed, step.source.keys(), step.from))
+                .call(() -> read(view, lineage, era, step.feed, step.source.keys(), step.from))
                 .thenCompose(this::send)
                 .whenComplete((_, failure) -> context.environment().loop().execute(() -> {
                     running = false;
@@ -70,14 +72,14 @@ final class CatchUp {
         return furthest;
     }
 
-    private DeliveryDraft read(TabletView view, Lineage lineage, Feed feed, KeyRange keys, long from) {
+    private DeliveryDraft read(TabletView view, Lineage lineage, ClockEra era, Feed feed, KeyRange keys, long from) {
         try (view) {
             Changes changes = view.changes(keys, feed.hashes(), from, context.messageBytes());
             if (changes.to() == from && from < view.at()) {
                 feed.cannotSend(from + 1);
             }
             DeliveryDraft draft = new DeliveryDraft();
-            draft.add(feed, keys, changes, lineage);
+            draft.add(feed, keys, changes, lineage, era);
             return draft;
         }
     }

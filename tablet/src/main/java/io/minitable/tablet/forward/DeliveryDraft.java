@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.protocol.ClockEra;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.BandChanges;
@@ -32,7 +33,7 @@ final class DeliveryDraft {
     }
 
     /** Bands of one tablet that cover the same time share a segment. */
-    void add(Feed feed, KeyRange keys, Changes changes, Lineage lineage) {
+    void add(Feed feed, KeyRange keys, Changes changes, Lineage lineage, ClockEra era) {
         Feed.Advance sent = new Feed.Advance(keys, changes.from(), changes.to());
         if (entries.isEmpty()
                 || !entries.getLast().sent.equals(sent)
@@ -42,7 +43,7 @@ final class DeliveryDraft {
                     .setKeys(Messages.of(keys))
                     .setFrom(changes.from())
                     .setTo(changes.to())
-                    .setLineage(lineage));
+                    .setLineage(lineage).setEra(era));
         }
         BandChanges.Builder band = BandChanges.newBuilder().setBandId(feed.id().bandId());
         changes.changes().forEach(change -> band.addChanges(encode(change)));

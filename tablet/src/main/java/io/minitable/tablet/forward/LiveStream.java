@@ -88,7 +88,7 @@ final class LiveStream {
         LocalTablet tablet = source.tablet();
         Changes changes = tablet.changes(source.keys(), feed.hashes(), feed.liveFrom(source), context.messageBytes());
         due |= changes.to() < tablet.last();
-        draft.add(feed, source.keys(), changes, feed.liveSent(tablet.lineage()));
+        draft.add(feed, source.keys(), changes, feed.liveSent(tablet.lineage()), tablet.era());
     }
 
     private void answered(Feed feed, Feed.Advance sent, List<Gap> gaps) {

@@ -104,9 +104,7 @@ public final class Proposer {
     }
 
     private CompletableFuture<List<WriteResult>> propose(TabletCommand.Builder command) {
-        command.setFormatVersion(Formats.VERSION)
-                .setProposedTimestamp(clock.lowerBoundMicros())
-                .setAheadTo(Overrun.aheadTo(replica.tablet(), command, clock));
+        Overrun.stamp(command.setFormatVersion(Formats.VERSION), clock.bounds());
         command.setBranchId(branchId(command.getProposedTimestamp()));
         ReplicaStatus status = replica.group().status();
         Runnable release = readAhead.prepare(command, status.lastIndex() - status.appliedIndex() == entriesInFlight);

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.protocol.ClockEra;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -305,7 +306,12 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     @Override
     public Lineage lineage() {
         return tablet.lineage();
-    }
+}
+
+@Override
+public ClockEra era() {
+return tablet.era();
+}
 
     @Override
     public long lastWrite() {

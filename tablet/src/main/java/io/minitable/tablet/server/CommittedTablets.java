@@ -17,11 +17,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the forwarder and the query service the replicas that they may use. */
-public record CommittedTablets(Replicas replicas, Ticker ticker, ClusterClock clock) implements LocalTablets {
+public record CommittedTablets(Replicas replicas, Ticker ticker) implements LocalTablets {
     @Override
     public List<LocalTablet> leading() {
         return replicas.leading().stream()
-                .filter(replica -> !replica.isSealed() && Overrun.isOver(replica.tablet(), clock))
+                .filter(replica -> !replica.isSealed() )
                 .<LocalTablet>map(replica -> replica)
                 .toList();
     }

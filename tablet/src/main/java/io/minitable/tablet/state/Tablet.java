@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.protocol.ClockEra;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -10,7 +11,7 @@ import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
-import io.minitable.protocol.TabletOverrun;
+
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletVersion;
@@ -42,7 +43,7 @@ public final class Tablet {
     private long last;
     private long lastWrite;
     private long unchangedSince;
-    private TabletOverrun overrun;
+    private ClockEra era;
     private Consumer<List<Change>> watcher = _ -> {};
 
     /**
@@ -66,7 +67,7 @@ public final class Tablet {
         this.appliedIndex = progress.getAppliedIndex();
         this.last = progress.getLast();
         this.unchangedSince = progress.getUnchangedSince();
-        this.overrun = progress.getOverrun();
+        this.era = progress.getEra();
         this.retries = retries;
         this.tail = tail;
     }
@@ -126,13 +127,15 @@ public final class Tablet {
         if (unchangedSince == 0 || !writes.changes().isEmpty()) {
             unchangedSince = writes.last();
         }
-        last = Math.max(writes.last(), Overrun.fixedBy(command));
+        long next = Math.max(writes.last(), Overrun.fixedBy(command));
+era = Overrun.eraAfter(era, command, last, next);
+last = next;
         lastWrite = command.getWritesCount() > 0 ? last : lastWrite;
-        overrun = Overrun.after(overrun, command, last);
         boolean firstWritten = writes.isWritten() && !record.getWritten();
         if (firstWritten) {
             record = record.toBuilder().setWritten(true).build();
         }
+        
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged =
@@ -215,7 +218,7 @@ public final class Tablet {
                 TabletProgress.newBuilder()
                         .setLast(last)
                         .setUnchangedSince(unchangedSince)
-                        .setOverrun(overrun)
+                        .setEra(era)
                         .build(),
                 retries.copy(),
                 tail.copy());
@@ -264,7 +267,7 @@ public final class Tablet {
                 .setLast(last)
                 .setUnchangedSince(unchangedSince)
                 .setRetryHorizon(retries.horizon())
-                .setOverrun(overrun)
+                .setEra(era)
                 .build();
     }
 
@@ -301,8 +304,8 @@ public final class Tablet {
         return lastWrite;
     }
 
-    public TabletOverrun overrun() {
-        return overrun;
+    public ClockEra era() {
+return era;
     }
 
     /** Rises with every split, seal and change of members, and goes on rising in a split's child. */

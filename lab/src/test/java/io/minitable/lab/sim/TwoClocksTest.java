@@ -1,0 +1,85 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.lab.sim.history.Excuses;
+import io.minitable.protocol.HeartbeatRequest;
+import io.minitable.protocol.NodeRole;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Restored or forced controllers keep a second clock. No timestamp of one may be given an age by the other. */
+class TwoClocksTest {
+    private final SampleScene scene = new SampleScene(1, Map.of(), "100%");
+    private final List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
+    private final SimulatedNode reader = scene.cluster.operator();
+
+    /** The frontier is ahead of the old clock when it stops, so it would look new once that clock had reached it. */
+    @Test
+    void controllersThatAForceLeftBehindGiveNoAgeToATimestampOfTheForcedOne() {
+        SimulatedNode forced = controllers.getLast();
+        List<SimulatedNode> leftBehind = controllers.subList(0, 2);
+        List<SimulatedNode> tablets = scene.cluster.nodes(NodeRole.TABLET);
+        List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
+        cut(List.of(forced, scene.cluster.node("g1"), scene.cluster.node("g2")), leftBehind);
+        cut(tablets, leftBehind);
+        cut(samples, List.of(forced));
+        cut(List.of(reader), List.of(forced));
+        scene.runSeconds(2);
+String token = forced.controller().forceToken().orElseThrow();
+forced.stop();
+forced.reviveWith(Map.of("controller.force_recovery", token));
+        scene.runSeconds(15);
+        cut(tablets, samples);
+        scene.runSeconds(1);
+        scene.put(0);
+
+        readWatermarksFor(Duration.ofSeconds(10));
+
+        scene.workload.history().check(new Excuses());
+    }
+
+    @Test
+    void aGatewayThatStillFollowsAForgottenClockGivesNoAge() {
+        List<SimulatedNode.Backup> backups = controllers.stream().map(SimulatedNode::backUp).toList();
+        cut(controllers, scene.cluster.nodes().stream().filter(node -> node.role() != NodeRole.CONTROLLER).toList());
+long epoch = reader.agent().clock().latest().getEpoch();
+while (reader.agent().clock().latest().getEpoch() < epoch + 4) {
+    for (SimulatedNode controller : controllers) {
+        controller.restart();
+        scene.runSeconds(4);
+    }
+}
+long tableId = scene.table().id();
+        Analyst analyst = new Analyst(scene.cluster, reader, scene.workload.history());
+        scene.network.hold(packet -> packet.from().equals(reader.name()) && packet.message() instanceof HeartbeatRequest);
+        controllers.forEach(SimulatedNode::crash);
+scene.network.heal();
+        for (int i = 0; i < controllers.size(); i++) {
+            controllers.get(i).setDateError(Duration.ofHours(1));
+            controllers.get(i).restore(backups.get(i));
+        }
+        scene.runSeconds(10);
+
+        WatermarkReading reading = scene.world.await(analyst.readWatermark(tableId));
+
+        assertThat(reading.watermark(tableId)).isGreaterThan(reader.agent().clock().upperBoundMicros());
+        assertThat(reading.maxAgeMicros(reading.watermark(tableId))).isEmpty();
+        scene.finish();
+    }
+
+    private void cut(List<SimulatedNode> some, List<SimulatedNode> others) {
+        some.forEach(node -> others.forEach(other -> scene.network.cut(node.name(), other.name())));
+    }
+
+    private void readWatermarksFor(Duration time) {
+        long endNanos = scene.world.nowNanos() + time.toNanos();
+        while (scene.world.nowNanos() < endNanos) {
+            var _ = scene.reading();
+            scene.world.runFor(Duration.ofMillis(20));
+        }
+    }
+}
