@@ -118,3 +118,31 @@ The simulator brought all three controllers back from old copies. They started a
 ignored every reading, time stopped at the old ceiling, and no sample became fresh again, with every node healthy. A node cannot take a
 lower epoch, since a deposed leader gives those too. So its heartbeat names its epoch, and the leader commits a higher one, which a
 deposed leader cannot do.
+
+## Two clocks, and the rule that replaced the special cases
+
+After three patches, two of 120,000 simulated disasters still understated an age. We printed every reading and acknowledgement of both.
+
+| seed | what happened |
+| --- | --- |
+| 9058719 at 9b83a2e0 | Two controllers that a force had left behind kept their clock, 1.1 s behind the forced one. The tablets followed the forced clock, and a sample server reported one of their frontiers to the old pair. The pair waited until its own clock had reached it, and then gave an answer 1.16 s old an age of 0.1 s. |
+| 9201235 at 2cfde16a | Restored controllers leapt to epoch 3. A gateway still held epoch 3 of the forgotten clock, 1.9 s behind, so it ignored the reading in the keeper's answer and aged the watermark by the old one. |
+
+Each earlier patch had guessed from the numbers whether a timestamp belonged to the clock at hand: is it ahead, is there a break in its span,
+has everyone been heard? No such test can work, since a timestamp that is ahead looks right once it has been delayed by its lead.
+
+| option, compared by argument | verdict |
+| --- | --- |
+| Send a reading with every message, and compare on arrival. | The same guess. An election delays a timestamp by a second inside a tablet's log. |
+| A node waits out a lease before it follows another clock. | Watermarks would need a link from every tablet server to the controllers. |
+| Measure ages on monotonic clocks along the path. | One-way transit cannot be measured. |
+| Each tablet's leader vouches from its election on, in memory. | With 20,000 tablets some election is always recent, so the watermark would starve. |
+| **Name the clock.** A tablet replicates the era of its timestamps and since when; the keeper and the gateway compare names. | About 12 bytes in an entry and 20 in a segment. |
+
+It made three things needless, which are deleted: the spans that a tablet kept of its overruns, its holding back of changes, and the keeper's wait
+for every node after a break. Leaps remain, but only so that a watermark need not wait out a long lead. `CarriedLeadTest` passes unchanged, and
+both cases of `TwoClocksTest` fail at 2cfde16a.
+
+Our first sketch had two holes, both found on paper. The era must begin one microsecond *above* a timestamp that was ahead, or a watermark exactly
+there hides the writes that count on from it. And a query of two tables reads at the lower watermark, which can lie before the other table's era,
+so the keeper's answer carries each table's start too.

@@ -78,3 +78,20 @@ one report had been passed over while the table was unknown. The leader now asks
 Old controllers under nodes that kept running showed one more fault. The nodes had followed a later epoch of the clock, and
 ignored the restored one, so the sample was still stale after 25 s. With the leader moving past a node's epoch, it was fresh
 after 0.2 s.
+
+## Controllers that are restored with their memory
+
+They have no break, so they skipped nothing until a heartbeat showed a later clock. For up to a second, a split could take an id that the lost
+history had used. Their random generator is restored too.
+
+| option, compared by argument | verdict |
+| --- | --- |
+| Ask the nodes before each id. | The one that remembers may be down, and every split and DDL would wait. |
+| Ids from the cluster's time. | 16 digits from the first day, and the restored clock runs through the same times again. |
+| Random low bits. | Ids after a break already take 51 bits. |
+| **Each command skips 1 to 99,999 ids and versions, by the nanosecond of its proposal.** | Ids still rise, and have six or seven digits in a young cluster. |
+
+This is a chance and not a proof: a command in that second meets a lost id about once in 50,000 times for each id that it takes. A larger gap would
+let a burst of splits carry the counter past the time to which the next break skips. The catalog lists the last 16 gaps, so a lost table whose id
+fell in one counts as forgotten and not as dropped, even before the controllers know. `OneHistoryTest` stands in for the restore with two worlds
+of one seed; before the change they gave out the same ids.
