@@ -3,8 +3,6 @@ package io.minitable.control;
 import static io.minitable.control.VirtualCluster.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.time.Duration;
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.clock.NodeClock;
@@ -22,7 +20,9 @@ import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -309,32 +309,32 @@ class OneHistoryTest {
 
     /** Returns what stops all the controllers, and starts them from their disks as they are now. */
     /** Two worlds of one seed are a machine and its copy with memory, until their clients act at different instants. */
-@Test
-void controllersThatAreRestoredWithTheirMemoryGiveOutOtherIdsAndVersions() {
-    VirtualCluster restored = new VirtualCluster(1, 6);
-    for (VirtualCluster each : List.of(cluster, restored)) {
-        each.createTable("docs", 1);
+    @Test
+    void controllersThatAreRestoredWithTheirMemoryGiveOutOtherIdsAndVersions() {
+        VirtualCluster restored = new VirtualCluster(1, 6);
+        for (VirtualCluster each : List.of(cluster, restored)) {
+            each.createTable("docs", 1);
+        }
+        assertThat(restored.table("docs")).isEqualTo(cluster.table("docs"));
+        cluster.await(client.splitTablet("docs", Key.of(5L)));
+        cluster.createTable("payroll", 1);
+        Catalog lost = catalog();
+
+        restored.world.runFor(Duration.ofMillis(1));
+        restored.await(restored.client.splitTablet("docs", Key.of(9L)));
+        restored.createTable("clicks", 1);
+
+        Set<Long> shared = new HashSet<>(restored.model.groups.keySet());
+        shared.retainAll(cluster.model.groups.keySet());
+        assertThat(shared).as("only the tablet that was split").hasSize(1);
+        Catalog present = restored.await(restored.gateway.agent.refreshCatalog());
+        assertThat(present.accountsFor(lost.version())).isFalse();
+        assertThat(present.gaveOut(lost.requireTable("payroll").id())).isFalse();
+        assertThat(lost.accountsFor(present.version())).isFalse();
+        assertThat(lost.gaveOut(present.requireTable("clicks").id())).isFalse();
     }
-    assertThat(restored.table("docs")).isEqualTo(cluster.table("docs"));
-    cluster.await(client.splitTablet("docs", Key.of(5L)));
-    cluster.createTable("payroll", 1);
-    Catalog lost = catalog();
 
-    restored.world.runFor(Duration.ofMillis(1));
-    restored.await(restored.client.splitTablet("docs", Key.of(9L)));
-    restored.createTable("clicks", 1);
-
-    Set<Long> shared = new HashSet<>(restored.model.groups.keySet());
-    shared.retainAll(cluster.model.groups.keySet());
-    assertThat(shared).as("only the tablet that was split").hasSize(1);
-    Catalog present = restored.await(restored.gateway.agent.refreshCatalog());
-    assertThat(present.accountsFor(lost.version())).isFalse();
-    assertThat(present.gaveOut(lost.requireTable("payroll").id())).isFalse();
-    assertThat(lost.accountsFor(present.version())).isFalse();
-    assertThat(lost.gaveOut(present.requireTable("clicks").id())).isFalse();
-}
-
-private Runnable copyControllers() {
+    private Runnable copyControllers() {
         cluster.runSeconds(2);
         List<Runnable> restores = new ArrayList<>();
         for (Node controller : cluster.controllers()) {

@@ -85,13 +85,13 @@ public final class FixedCluster implements Cluster, ClusterClock {
         return OptionalLong.of(Math.max(0, environment.wallClockMicros() - timestamp));
     }
 
-@Override
-public OptionalLong maxAgeMicros(long era, long timestamp) {
-    return maxAgeMicros(timestamp);
-}
+    @Override
+    public OptionalLong maxAgeMicros(long era, long timestamp) {
+        return maxAgeMicros(timestamp);
+    }
 
-@Override
-public Bounds bounds() {
-    return new Bounds(0, lowerBoundMicros(), upperBoundMicros());
-}
+    @Override
+    public Bounds bounds() {
+        return new Bounds(0, lowerBoundMicros(), upperBoundMicros());
+    }
 }

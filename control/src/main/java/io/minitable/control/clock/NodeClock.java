@@ -47,16 +47,21 @@ public final class NodeClock implements ClusterClock {
     }
 
     @Override
-public Bounds bounds() {
-    ClockEstimate known = estimate;
-    long nowNanos = nanoTime.getAsLong();
-    return known == null ? new Bounds(0, 0, 0) : new Bounds(ClusterClock.eraOf(known.latest()), Math.min(known.lowerAt(nowNanos), known.latest().getCeilingMicros()), known.upperAt(nowNanos));
-}
+    public Bounds bounds() {
+        ClockEstimate known = estimate;
+        long nowNanos = nanoTime.getAsLong();
+        return known == null
+                ? new Bounds(0, 0, 0)
+                : new Bounds(
+                        ClusterClock.eraOf(known.latest()),
+                        Math.min(known.lowerAt(nowNanos), known.latest().getCeilingMicros()),
+                        known.upperAt(nowNanos));
+    }
 
-@Override
-public long lowerBoundMicros() {
-    return bounds().lowerMicros();
-}
+    @Override
+    public long lowerBoundMicros() {
+        return bounds().lowerMicros();
+    }
 
     @Override
     public long upperBoundMicros() {
@@ -73,11 +78,11 @@ public long lowerBoundMicros() {
     }
 
     @Override
-public synchronized OptionalLong maxAgeMicros(long era, long timestamp) {
-    return era == ClusterClock.eraOf(latest()) ? maxAgeMicros(timestamp) : OptionalLong.empty();
-}
+    public synchronized OptionalLong maxAgeMicros(long era, long timestamp) {
+        return era == ClusterClock.eraOf(latest()) ? maxAgeMicros(timestamp) : OptionalLong.empty();
+    }
 
-/** A reading that the cluster's clock has not passed, for a new leader to carry on from. */
+    /** A reading that the cluster's clock has not passed, for a new leader to carry on from. */
     public Optional<ClockReading> upperBound() {
         return Optional.ofNullable(missedMicros() > 0 ? null : estimate)
                 .map(known -> known.latest().toBuilder()

@@ -2,7 +2,6 @@ package io.minitable.control.clock;
 
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ClockState;
-import io.minitable.rpc.cluster.ClusterClock;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -27,9 +26,9 @@ public record Timeline(long run, long epoch, long startNanos, long startMicros, 
     private static final long LEAP_MARGIN_MICROS = 100_000;
 
     /** Writes go on at the ceiling, each a microsecond after the last. A clock that starts again leaves them this much room. */
-private static final long OVERRUN_MICROS = 1_000_000;
+    private static final long OVERRUN_MICROS = 1_000_000;
 
-/**
+    /**
      * What one controller said about the time, in answer to a question that was asked at {@code askedNanos}.
      *
      * @param upperBound its upper bound on the cluster's time, if it has a clock
@@ -48,11 +47,7 @@ private static final long OVERRUN_MICROS = 1_000_000;
                 .filter(start -> start >= last.getCeilingMicros() - HEADROOM_MICROS)
                 .min(Long::compare)
                 .map(start -> new Timeline(
-                        last.getRun(),
-                        last.getEpoch() + 1,
-                        nowNanos,
-                        start,
-                        last.getUnbrokenSinceMicros()));
+                        last.getRun(), last.getEpoch() + 1, nowNanos, start, last.getUnbrokenSinceMicros()));
     }
 
     /**
@@ -109,7 +104,6 @@ private static final long OVERRUN_MICROS = 1_000_000;
     public ClockState state(long nowNanos) {
         return ClockState.newBuilder()
                 .setRun(run)
-                
                 .setEpoch(epoch)
                 .setCeilingMicros(nowMicros(nowNanos) + HEADROOM_MICROS)
                 .setUnbrokenSinceMicros(unbrokenSinceMicros)

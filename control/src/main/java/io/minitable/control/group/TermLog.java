@@ -1,7 +1,5 @@
 package io.minitable.control.group;
 
-import java.util.SplittableRandom;
-import io.minitable.rpc.Environment;
 import com.google.protobuf.ByteString;
 import io.minitable.control.leader.ControlLog;
 import io.minitable.control.state.ControlState;
@@ -10,23 +8,25 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.ReplicatedGroup;
+import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The group's log as one leadership may use it. Nothing that was decided in one term is proposed in another. */
 final class TermLog implements ControlLog {
     /** Small enough that ids stay behind the cluster's time in microseconds, to which they skip at a break. */
-private static final int MAX_GAP = 100_000;
+    private static final int MAX_GAP = 100_000;
 
-private final Environment environment;
-private final ReplicatedGroup<ControlResult> group;
+    private final Environment environment;
+    private final ReplicatedGroup<ControlResult> group;
     private final long term;
     private boolean closed;
 
     TermLog(Environment environment, ReplicatedGroup<ControlResult> group) {
-this.environment = environment;
+        this.environment = environment;
         this.group = group;
         this.term = group.term();
     }
@@ -41,8 +41,10 @@ this.environment = environment;
 
     @Override
     public CompletableFuture<ControlResult> propose(ControlCommand.Builder command) {
-        ByteString bytes =
-                command.setFormatVersion(ControlState.FORMAT_VERSION).setGap(unpredictableGap()).build().toByteString();
+        ByteString bytes = command.setFormatVersion(ControlState.FORMAT_VERSION)
+                .setGap(unpredictableGap())
+                .build()
+                .toByteString();
         if (bytes.size() > ReplicatedGroup.MAX_COMMAND_BYTES) {
             return CompletableFuture.failedFuture(
                     SqlState.LIMIT_EXCEEDED.error("the change is too large for the controllers' log"));
@@ -56,12 +58,14 @@ this.environment = environment;
     }
 
     /** A machine that is restored with its memory repeats its random numbers, but not the nanosecond at which it proposes. */
-private int unpredictableGap() {
-    return new SplittableRandom(environment.self().getId() ^ environment.loop().nanoTime()).nextInt(1, MAX_GAP);
-}
+    private int unpredictableGap() {
+        return new SplittableRandom(
+                        environment.self().getId() ^ environment.loop().nanoTime())
+                .nextInt(1, MAX_GAP);
+    }
 
-@Override
-public CompletableFuture<Void> barrier() {
+    @Override
+    public CompletableFuture<Void> barrier() {
         return whileLeading(group::readBarrier);
     }
 

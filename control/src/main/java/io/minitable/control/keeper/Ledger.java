@@ -17,18 +17,25 @@ final class Ledger {
 
     long watermark(long tableId) {
         WatermarkRecord record = watermarks.get(tableId);
-return record == null ? retired : record.getWatermark();
-}
+        return record == null ? retired : record.getWatermark();
+    }
 
-long agedSince(long tableId) {
-return watermarks.getOrDefault(tableId, WatermarkRecord.getDefaultInstance()).getAgedSince();
-}
+    long agedSince(long tableId) {
+        return watermarks
+                .getOrDefault(tableId, WatermarkRecord.getDefaultInstance())
+                .getAgedSince();
+    }
 
     void apply(WatermarkRecords command, CatalogEditor editor) {
         for (WatermarkRecord record : command.getTablesList()) {
             editor.catalog().table(record.getTableId()).ifPresent(table -> {
                 if (record.getWatermark() >= watermark(table.id())) {
-                    watermarks.put(table.id(), record.toBuilder().clearReadyBandIds().setAgedSince(Math.max(record.getAgedSince(), agedSince(table.id()))).build());
+                    watermarks.put(
+                            table.id(),
+                            record.toBuilder()
+                                    .clearReadyBandIds()
+                                    .setAgedSince(Math.max(record.getAgedSince(), agedSince(table.id())))
+                                    .build());
                     markReady(table.descriptor(), record.getReadyBandIdsList(), editor);
                 }
             });
@@ -55,8 +62,11 @@ return watermarks.getOrDefault(tableId, WatermarkRecord.getDefaultInstance()).ge
     }
 
     WatermarkRecords snapshot() {
-        return WatermarkRecords.newBuilder().setRetired(retired).addAllTables(watermarks.values()).build();
-}
+        return WatermarkRecords.newBuilder()
+                .setRetired(retired)
+                .addAllTables(watermarks.values())
+                .build();
+    }
 
     void restore(WatermarkRecords state) {
         retired = state.getRetired();

@@ -1,8 +1,8 @@
 package io.minitable.control.keeper;
 
-import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.BandReport;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.ReplicaReport;
 import java.util.List;
 import java.util.Optional;
@@ -26,13 +26,18 @@ public record Span(long floor, long frontier) {
     }
 
     /** The part of that span whose timestamps were given in this era of the clock. */
-static Optional<Span> inEra(long era, ReplicaReport replica, List<BandDescriptor> bands) {
-    List<ClockEra> eras = bands.stream().flatMap(band -> band(replica, band.getId()).stream()).map(BandReport::getEra).toList();
-    return of(replica, bands).filter(_ -> eras.stream().allMatch(reported -> reported.getId() == era))
-        .map(span -> new Span(eras.stream().mapToLong(ClockEra::getSince).reduce(span.floor, Math::max), span.frontier));
-}
+    static Optional<Span> inEra(long era, ReplicaReport replica, List<BandDescriptor> bands) {
+        List<ClockEra> eras = bands.stream()
+                .flatMap(band -> band(replica, band.getId()).stream())
+                .map(BandReport::getEra)
+                .toList();
+        return of(replica, bands)
+                .filter(_ -> eras.stream().allMatch(reported -> reported.getId() == era))
+                .map(span -> new Span(
+                        eras.stream().mapToLong(ClockEra::getSince).reduce(span.floor, Math::max), span.frontier));
+    }
 
-static Optional<BandReport> band(ReplicaReport replica, long bandId) {
+    static Optional<BandReport> band(ReplicaReport replica, long bandId) {
         return replica.getBandsList().stream()
                 .filter(band -> band.getBandId() == bandId)
                 .findFirst();

@@ -1,6 +1,5 @@
 package io.minitable.control.keeper;
 
-import io.minitable.rpc.cluster.ClusterClock;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
@@ -25,6 +24,7 @@ import io.minitable.protocol.WatermarkRequest;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.LagMeter;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
@@ -168,8 +168,9 @@ public final class WatermarkKeeper implements ControlPlugin {
      * A frontier can be a little ahead of the clock, by the error of a tablet's bounds.
      */
     private Optional<WatermarkRecord> next(Catalog.Table table) {
-        return WatermarkRule.next(table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()))
-                .filter(record -> record.getWatermark() <= context.clock().getNowMicros() )
+        return WatermarkRule.next(
+                        table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()))
+                .filter(record -> record.getWatermark() <= context.clock().getNowMicros())
                 .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()));
     }
 
@@ -207,8 +208,10 @@ public final class WatermarkKeeper implements ControlPlugin {
 
     private TableWatermark describe(long tableId) {
         long watermark = ledger.watermark(tableId);
-        TableWatermark.Builder message =
-                TableWatermark.newBuilder().setTableId(tableId).setWatermark(watermark).setAgedSince(ledger.agedSince(tableId));
+        TableWatermark.Builder message = TableWatermark.newBuilder()
+                .setTableId(tableId)
+                .setWatermark(watermark)
+                .setAgedSince(ledger.agedSince(tableId));
         TableDescriptor table = context.catalog()
                 .table(tableId)
                 .map(Catalog.Table::descriptor)

@@ -21,9 +21,9 @@ final class WatermarkRule {
     private WatermarkRule() {}
 
     /**
- * The next record, or empty if nothing changes. The watermark will be at least {@code current}. It rises only to a timestamp
- * that every tablet gave in this era of the clock, since any other could pass for newer than it is.
- */
+     * The next record, or empty if nothing changes. The watermark will be at least {@code current}. It rises only to a timestamp
+     * that every tablet gave in this era of the clock, since any other could pass for newer than it is.
+     */
     static Optional<WatermarkRecord> next(TableDescriptor table, Reports reports, long era, long current) {
         int readyCount = readyBands(table).size();
         WatermarkRecord.Builder next = WatermarkRecord.newBuilder().setTableId(table.getId());
@@ -45,17 +45,24 @@ final class WatermarkRule {
             next.addReadyBandIds(table.getBands(count - 1).getId());
         }
         return target > current || next.getReadyBandIdsCount() > 0
-                ? Optional.of(next.setWatermark(target).setAgedSince(agedSince(table, reports, target)).build())
+                ? Optional.of(next.setWatermark(target)
+                        .setAgedSince(agedSince(table, reports, target))
+                        .build())
                 : Optional.empty();
     }
 
     /** The latest start of an era in any replica from which the watermark can have come. */
-private static long agedSince(TableDescriptor table, Reports reports, long watermark) {
-    return servingShards(table).stream().flatMap(shard -> reports.of(shard).stream()).flatMap(replica -> replica.getBandsList().stream())
-        .mapToLong(band -> band.getEra().getSince()).filter(since -> since <= watermark).max().orElse(0);
-}
+    private static long agedSince(TableDescriptor table, Reports reports, long watermark) {
+        return servingShards(table).stream()
+                .flatMap(shard -> reports.of(shard).stream())
+                .flatMap(replica -> replica.getBandsList().stream())
+                .mapToLong(band -> band.getEra().getSince())
+                .filter(since -> since <= watermark)
+                .max()
+                .orElse(0);
+    }
 
-/** Bands become ready in hash order, so these are the first few. */
+    /** Bands become ready in hash order, so these are the first few. */
     static List<BandDescriptor> readyBands(TableDescriptor table) {
         return table.getBandsList().stream().takeWhile(BandDescriptor::getReady).toList();
     }
@@ -72,7 +79,9 @@ private static long agedSince(TableDescriptor table, Reports reports, long water
         List<List<Span>> ranges = new ArrayList<>();
         for (ShardDescriptor shard : servingShards(table)) {
             served.put(Messages.range(shard.getKeys()), true);
-            ranges.add(reports.of(shard).stream().flatMap(replica -> Span.inEra(era, replica, bands).stream()).toList());
+            ranges.add(reports.of(shard).stream()
+                    .flatMap(replica -> Span.inEra(era, replica, bands).stream())
+                    .toList());
         }
         return served.gaps(KeyRange.ALL).isEmpty() ? highestInAll(ranges) : OptionalLong.empty();
     }

@@ -21,19 +21,19 @@ final class CatalogStore implements CatalogEditor {
     private static final int MAX_CATALOG_BYTES = 8 << 20;
 
     /** More commands than restored controllers can carry out before a node tells them that they went back. */
-private static final int RECENT_GAPS = 16;
+    private static final int RECENT_GAPS = 16;
 
-private Catalog catalog =
+    private Catalog catalog =
             new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
     private long nextId = 1;
-private int idGap;
-private int versionGap;
+    private int idGap;
+    private int versionGap;
 
-/** The command's first id, and its first version, come after a gap of this size. */
-void beginCommand(int gap) {
-    idGap = gap;
-    versionGap = gap;
-}
+    /** The command's first id, and its first version, come after a gap of this size. */
+    void beginCommand(int gap) {
+        idGap = gap;
+        versionGap = gap;
+    }
 
     @Override
     public Catalog catalog() {
@@ -43,18 +43,19 @@ void beginCommand(int gap) {
     @Override
     public long nextId() {
         if (idGap > 0) {
-    // Nodes learn of the gap with the next version, which is the first to count these ids as given out.
-    CatalogState.Builder next = catalog.state().toBuilder();
-    next.addRecentIdGapsBuilder().setFrom(nextId).setTo(nextId + idGap);
-    if (next.getRecentIdGapsCount() > RECENT_GAPS) {
-        next.setIdsInOlderGaps(next.getIdsInOlderGaps() + size(List.of(next.getRecentIdGaps(0)))).removeRecentIdGaps(0);
+            // Nodes learn of the gap with the next version, which is the first to count these ids as given out.
+            CatalogState.Builder next = catalog.state().toBuilder();
+            next.addRecentIdGapsBuilder().setFrom(nextId).setTo(nextId + idGap);
+            if (next.getRecentIdGapsCount() > RECENT_GAPS) {
+                next.setIdsInOlderGaps(next.getIdsInOlderGaps() + size(List.of(next.getRecentIdGaps(0))))
+                        .removeRecentIdGaps(0);
+            }
+            catalog = new Catalog(next.build());
+            nextId += idGap;
+            idGap = 0;
+        }
+        return nextId++;
     }
-    catalog = new Catalog(next.build());
-    nextId += idGap;
-    idGap = 0;
-}
-return nextId++;
-}
 
     long peekNextId() {
         return nextId;
@@ -64,23 +65,27 @@ return nextId++;
     public void put(TableDescriptor table) {
         List<TableDescriptor> tables = new ArrayList<>(catalog.state().getTablesList());
         tables.removeIf(other -> other.getName().equals(table.getName()));
-        boolean needsOrdinal =
-                catalog.table(table.getId()).isEmpty() && idsLeftOut() > 0;
-        tables.add(needsOrdinal ? table.toBuilder().setOrdinal(nextId - 1 - idsLeftOut()).build() : table);
+        boolean needsOrdinal = catalog.table(table.getId()).isEmpty() && idsLeftOut() > 0;
+        tables.add(
+                needsOrdinal
+                        ? table.toBuilder()
+                                .setOrdinal(nextId - 1 - idsLeftOut())
+                                .build()
+                        : table);
         tables.sort(Comparator.comparing(TableDescriptor::getName));
         publish(catalog.state().toBuilder().clearTables().addAllTables(tables));
     }
 
     private long idsLeftOut() {
-    CatalogState state = catalog.state();
-    return size(state.getSkippedIdsList()) + size(state.getRecentIdGapsList()) + state.getIdsInOlderGaps();
-}
+        CatalogState state = catalog.state();
+        return size(state.getSkippedIdsList()) + size(state.getRecentIdGapsList()) + state.getIdsInOlderGaps();
+    }
 
-private static long size(List<Skipped> gaps) {
-    return gaps.stream().mapToLong(gap -> gap.getTo() - gap.getFrom()).sum();
-}
+    private static long size(List<Skipped> gaps) {
+        return gaps.stream().mapToLong(gap -> gap.getTo() - gap.getFrom()).sum();
+    }
 
-void remove(TableDescriptor table) {
+    void remove(TableDescriptor table) {
         publish(catalog.state().toBuilder()
                 .removeTables(catalog.state().getTablesList().indexOf(table)));
     }
@@ -102,9 +107,11 @@ void remove(TableDescriptor table) {
 
     /** Moves the id counter and the version past any that a forgotten history may have given out, and notes the gaps. */
     void skipTo(long target) {
-CatalogState.Builder next = catalog.state().toBuilder()
-    .addAllSkippedIds(catalog.state().getRecentIdGapsList()).clearRecentIdGaps()
-    .addAllSkippedVersions(catalog.state().getRecentVersionGapsList()).clearRecentVersionGaps();
+        CatalogState.Builder next = catalog.state().toBuilder()
+                .addAllSkippedIds(catalog.state().getRecentIdGapsList())
+                .clearRecentIdGaps()
+                .addAllSkippedVersions(catalog.state().getRecentVersionGapsList())
+                .clearRecentVersionGaps();
         if (target > nextId) {
             next.addSkippedIdsBuilder().setFrom(nextId).setTo(target);
             nextId = target;
@@ -172,14 +179,16 @@ CatalogState.Builder next = catalog.state().toBuilder()
     private void publish(CatalogState.Builder next) {
         if (!next.build().equals(catalog.state())) {
             long version = catalog.version() + 1 + versionGap;
-if (versionGap > 0) {
-    next.addRecentVersionGapsBuilder().setFrom(catalog.version() + 1).setTo(version);
-}
-if (next.getRecentVersionGapsCount() > RECENT_GAPS) {
-    next.removeRecentVersionGaps(0);
-}
-versionGap = 0;
-catalog = new Catalog(next.setVersion(version).setNextId(nextId).build());
+            if (versionGap > 0) {
+                next.addRecentVersionGapsBuilder()
+                        .setFrom(catalog.version() + 1)
+                        .setTo(version);
+            }
+            if (next.getRecentVersionGapsCount() > RECENT_GAPS) {
+                next.removeRecentVersionGaps(0);
+            }
+            versionGap = 0;
+            catalog = new Catalog(next.setVersion(version).setNextId(nextId).build());
         }
     }
 }

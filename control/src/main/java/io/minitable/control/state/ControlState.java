@@ -101,7 +101,7 @@ public final class ControlState {
             return earlier;
         }
         long catalogVersion = catalog().version();
-catalog.beginCommand(command.getGap());
+        catalog.beginCommand(command.getGap());
         ControlResult.Builder result = ControlResult.newBuilder();
         try {
             carryOut(command, result);

@@ -2,11 +2,11 @@ package io.minitable.control.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.protocol.ClockEra;
 import io.minitable.core.Key;
 import io.minitable.core.Settings;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.BandReport;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
@@ -128,19 +128,19 @@ class WatermarkRuleTest {
     }
 
     @Example
-void risesOnlyToATimestampThatEveryShardHasFromThisEraOfTheClock() {
-    report(1, 1, band(1, 0, 30));
-    report(3, 2, band(1, 0, 40).setEra(ClockEra.newBuilder().setId(7)));
-    assertThat(next(5)).isEmpty();
+    void risesOnlyToATimestampThatEveryShardHasFromThisEraOfTheClock() {
+        report(1, 1, band(1, 0, 30));
+        report(3, 2, band(1, 0, 40).setEra(ClockEra.newBuilder().setId(7)));
+        assertThat(next(5)).isEmpty();
 
-    report(3, 2, band(1, 0, 40).setEra(ClockEra.newBuilder().setSince(35_000)));
-    assertThat(next(5)).isEmpty();
+        report(3, 2, band(1, 0, 40).setEra(ClockEra.newBuilder().setSince(35_000)));
+        assertThat(next(5)).isEmpty();
 
-    report(1, 1, band(1, 0, 36));
-    assertThat(next(5)).contains(record(36).toBuilder().setAgedSince(35_000).build());
-}
+        report(1, 1, band(1, 0, 36));
+        assertThat(next(5)).contains(record(36).toBuilder().setAgedSince(35_000).build());
+    }
 
-private Optional<WatermarkRecord> next(long currentMillis) {
+    private Optional<WatermarkRecord> next(long currentMillis) {
         return WatermarkRule.next(table.build(), reports, 0, currentMillis * 1000);
     }
 

@@ -2,10 +2,10 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.cluster.WatermarkReading;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +29,9 @@ class TwoClocksTest {
         cut(samples, List.of(forced));
         cut(List.of(reader), List.of(forced));
         scene.runSeconds(2);
-String token = forced.controller().forceToken().orElseThrow();
-forced.stop();
-forced.reviveWith(Map.of("controller.force_recovery", token));
+        String token = forced.controller().forceToken().orElseThrow();
+        forced.stop();
+        forced.reviveWith(Map.of("controller.force_recovery", token));
         scene.runSeconds(15);
         cut(tablets, samples);
         scene.runSeconds(1);
@@ -44,20 +44,26 @@ forced.reviveWith(Map.of("controller.force_recovery", token));
 
     @Test
     void aGatewayThatStillFollowsAForgottenClockGivesNoAge() {
-        List<SimulatedNode.Backup> backups = controllers.stream().map(SimulatedNode::backUp).toList();
-        cut(controllers, scene.cluster.nodes().stream().filter(node -> node.role() != NodeRole.CONTROLLER).toList());
-long epoch = reader.agent().clock().latest().getEpoch();
-while (reader.agent().clock().latest().getEpoch() < epoch + 4) {
-    for (SimulatedNode controller : controllers) {
-        controller.restart();
-        scene.runSeconds(4);
-    }
-}
-long tableId = scene.table().id();
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        cut(
+                controllers,
+                scene.cluster.nodes().stream()
+                        .filter(node -> node.role() != NodeRole.CONTROLLER)
+                        .toList());
+        long epoch = reader.agent().clock().latest().getEpoch();
+        while (reader.agent().clock().latest().getEpoch() < epoch + 4) {
+            for (SimulatedNode controller : controllers) {
+                controller.restart();
+                scene.runSeconds(4);
+            }
+        }
+        long tableId = scene.table().id();
         Analyst analyst = new Analyst(scene.cluster, reader, scene.workload.history());
-        scene.network.hold(packet -> packet.from().equals(reader.name()) && packet.message() instanceof HeartbeatRequest);
+        scene.network.hold(
+                packet -> packet.from().equals(reader.name()) && packet.message() instanceof HeartbeatRequest);
         controllers.forEach(SimulatedNode::crash);
-scene.network.heal();
+        scene.network.heal();
         for (int i = 0; i < controllers.size(); i++) {
             controllers.get(i).setDateError(Duration.ofHours(1));
             controllers.get(i).restore(backups.get(i));
@@ -66,7 +72,8 @@ scene.network.heal();
 
         WatermarkReading reading = scene.world.await(analyst.readWatermark(tableId));
 
-        assertThat(reading.watermark(tableId)).isGreaterThan(reader.agent().clock().upperBoundMicros());
+        assertThat(reading.watermark(tableId))
+                .isGreaterThan(reader.agent().clock().upperBoundMicros());
         assertThat(reading.maxAgeMicros(reading.watermark(tableId))).isEmpty();
         scene.finish();
     }

@@ -80,7 +80,9 @@ public final class Catalog {
 
     /** Whether the version is this one, an earlier one of the same history, or a forgotten one that has been recalled. */
     public boolean accountsFor(long version) {
-        return (version <= version() && !isAmong(version, state.getSkippedVersionsList()) && !isAmong(version, state.getRecentVersionGapsList()))
+        return (version <= version()
+                        && !isAmong(version, state.getSkippedVersionsList())
+                        && !isAmong(version, state.getRecentVersionGapsList()))
                 || state.getRecalledVersionsList().contains(version);
     }
 

@@ -6,19 +6,19 @@ import java.util.OptionalLong;
 /** A node's bounds on the cluster's time, in microseconds since the Unix epoch. Any thread may read them. */
 public interface ClusterClock {
     /** Both bounds at one instant, and the era of the clock that they bound. All are 0 without a clock. */
-record Bounds(long era, long lowerMicros, long upperMicros) {}
+    record Bounds(long era, long lowerMicros, long upperMicros) {}
 
-/**
- * Names the stretch of one clock, from one break to the next, that a reading is of. Restored or forced controllers keep a
- * second clock, so two times can be compared only within an era.
- */
-static long eraOf(ClockReading reading) {
-    return reading.getRun() ^ reading.getUnbrokenSinceMicros();
-}
+    /**
+     * Names the stretch of one clock, from one break to the next, that a reading is of. Restored or forced controllers keep a
+     * second clock, so two times can be compared only within an era.
+     */
+    static long eraOf(ClockReading reading) {
+        return reading.getRun() ^ reading.getUnbrokenSinceMicros();
+    }
 
-Bounds bounds();
+    Bounds bounds();
 
-/**
+    /**
      * A time that the cluster's clock has certainly reached, and that is under its committed ceiling: the one to propose
      * for a write. It is 0 while this node has no clock.
      */
@@ -33,8 +33,8 @@ Bounds bounds();
      */
     OptionalLong maxAgeMicros(long timestamp);
 
-/** The same for a timestamp of this era. It is also empty while this node follows another. */
-OptionalLong maxAgeMicros(long era, long timestamp);
+    /** The same for a timestamp of this era. It is also empty while this node follows another. */
+    OptionalLong maxAgeMicros(long era, long timestamp);
 
     /**
      * Takes the reading that came with an answer of the controllers, to a call made at {@code sentNanos} on the node's

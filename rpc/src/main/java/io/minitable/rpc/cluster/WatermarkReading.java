@@ -52,7 +52,8 @@ public final class WatermarkReading {
     /** No less than the age, as of this call, of any write to these tables above the timestamp. Empty if that is unknown. */
     public OptionalLong maxAgeMicros(long timestamp) {
         return reply.getTablesList().stream().anyMatch(table -> timestamp < table.getAgedSince())
- ? OptionalLong.empty() : clock.maxAgeMicros(ClusterClock.eraOf(reply.getClock()), timestamp);
+                ? OptionalLong.empty()
+                : clock.maxAgeMicros(ClusterClock.eraOf(reply.getClock()), timestamp);
     }
 
     private TableWatermark table(long tableId) {

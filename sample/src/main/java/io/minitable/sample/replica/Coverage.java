@@ -1,14 +1,14 @@
 package io.minitable.sample.replica;
 
-import java.util.Optional;
-import io.minitable.protocol.ClockEra;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.KeyRangeMap.Part;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.RowChange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class Coverage {
 
     private final CommonEra era;
 
-private @Nullable Window window;
+    private @Nullable Window window;
 
     /**
      * The timestamps at which the band can be read, provided that no range is missing.
@@ -43,7 +43,7 @@ private @Nullable Window window;
     /** Coverage as a checkpoint has it. */
     Coverage(KeyRange keys, KeyRangeMap<Long> savedFloors, KeyRangeMap<Long> savedFrontiers) {
         this.keys = keys;
-this.era = new CommonEra(keys);
+        this.era = new CommonEra(keys);
         for (Part<Long> floor : savedFloors.within(keys)) {
             install(floor.range(), floor.value());
             savedFrontiers.within(floor.range()).forEach(part -> frontiers.put(part.range(), part.value()));
@@ -58,7 +58,7 @@ this.era = new CommonEra(keys);
         // Each tablet sends a segment for each band at each tick, and nearly all of them follow on from its last.
         if (from <= to && frontiers.replace(range, from, to)) {
             era.reached(range, segmentEra);
-return new Outcome(changes, List.of());
+            return new Outcome(changes, List.of());
         }
         List<Part<Long>> parts = frontiers.within(range);
         List<Gap> gaps = new ArrayList<>();
@@ -68,8 +68,8 @@ return new Outcome(changes, List.of());
             if (part.value() < from) {
                 gaps.add(new Gap(part.range(), OptionalLong.of(part.value())));
             } else if (part.value() <= to) {
-frontiers.put(part.range(), to);
-era.reached(part.range(), segmentEra);
+                frontiers.put(part.range(), to);
+                era.reached(part.range(), segmentEra);
             }
         }
         return new Outcome(fresh, gaps);
@@ -108,7 +108,7 @@ era.reached(part.range(), segmentEra);
     void install(KeyRange range, long at) {
         floors.put(range, at);
         frontiers.put(range, at);
-era.forget(range);
+        era.forget(range);
         window = null;
     }
 
@@ -125,10 +125,10 @@ era.forget(range);
     }
 
     Optional<ClockEra> era() {
-return era.get();
-}
+        return era.get();
+    }
 
-KeyRangeMap<Long> frontiers() {
+    KeyRangeMap<Long> frontiers() {
         return frontiers.copy();
     }
 

@@ -182,7 +182,7 @@ final class FrontierReporter {
                     .setFloor(window.floor())
                     .setFrontier(window.frontier())
                     .setSlowest(Messages.of(window.slowest()));
-band.coverage().era().ifPresent(bandReport::setEra);
+            band.coverage().era().ifPresent(bandReport::setEra);
             window.missing().stream()
                     .limit(MAX_MISSING_RANGES)
                     .map(Messages::of)

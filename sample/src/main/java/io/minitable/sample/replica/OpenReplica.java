@@ -211,7 +211,11 @@ final class OpenReplica {
     List<Coverage.Gap> apply(Segment segment, BandChanges band) {
         Coverage.Outcome outcome = coverage(band.getBandId())
                 .acceptSegment(
-                        Messages.range(segment.getKeys()), segment.getFrom(), segment.getTo(), segment.getEra(), band.getChangesList());
+                        Messages.range(segment.getKeys()),
+                        segment.getFrom(),
+                        segment.getTo(),
+                        segment.getEra(),
+                        band.getChangesList());
         if (!outcome.fresh().isEmpty()) {
             store.append(band.getBandId(), outcome.fresh());
         }

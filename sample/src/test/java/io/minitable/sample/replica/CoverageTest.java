@@ -3,10 +3,10 @@ package io.minitable.sample.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import io.minitable.protocol.ClockEra;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.RowChange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,7 +108,8 @@ class CoverageTest {
                 }
             }
         }
-        Coverage.Outcome outcome = fast.acceptSegment(range(start, end), from, to, ClockEra.getDefaultInstance(), changes);
+        Coverage.Outcome outcome =
+                fast.acceptSegment(range(start, end), from, to, ClockEra.getDefaultInstance(), changes);
         assertThat(outcome.fresh()).isEqualTo(fresh);
         for (int key = start; key < end; key++) {
             Key position = Key.of(key);

@@ -1,8 +1,8 @@
 package io.minitable.tablet.api;
 
-import io.minitable.protocol.ClockEra;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.Lineage;
 import java.util.OptionalLong;
 
@@ -24,8 +24,8 @@ public interface LocalTablet {
     /** The history that has led to {@link #last}. */
     Lineage lineage();
 
-/** The clock by which its timestamps up to {@link #last} have an age. */
-ClockEra era();
+    /** The clock by which its timestamps up to {@link #last} have an age. */
+    ClockEra era();
 
     /** The timestamp of the latest entry with writes that this process has applied, or 0. */
     long lastWrite();

@@ -1,7 +1,7 @@
 package io.minitable.tablet.forward;
 
-import io.minitable.protocol.ClockEra;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.Gap;
 import io.minitable.protocol.Lineage;
 import io.minitable.rpc.Throttle;
@@ -43,7 +43,7 @@ final class CatchUp {
         running = true;
         TabletView view = step.source.tablet().view();
         Lineage lineage = step.source.tablet().lineage();
-ClockEra era = step.source.tablet().era();
+        ClockEra era = step.source.tablet().era();
         context.reader()
                 .call(() -> read(view, lineage, era, step.feed, step.source.keys(), step.from))
                 .thenCompose(this::send)

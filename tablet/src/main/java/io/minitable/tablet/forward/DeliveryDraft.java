@@ -1,9 +1,9 @@
 package io.minitable.tablet.forward;
 
-import io.minitable.protocol.ClockEra;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.BandChanges;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.DeliveryReply;
 import io.minitable.protocol.Gap;
@@ -43,7 +43,8 @@ final class DeliveryDraft {
                     .setKeys(Messages.of(keys))
                     .setFrom(changes.from())
                     .setTo(changes.to())
-                    .setLineage(lineage).setEra(era));
+                    .setLineage(lineage)
+                    .setEra(era));
         }
         BandChanges.Builder band = BandChanges.newBuilder().setBandId(feed.id().bandId());
         changes.changes().forEach(change -> band.addChanges(encode(change)));

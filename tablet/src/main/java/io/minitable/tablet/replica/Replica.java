@@ -1,11 +1,11 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.protocol.ClockEra;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.NodeRef;
@@ -306,12 +306,12 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     @Override
     public Lineage lineage() {
         return tablet.lineage();
-}
+    }
 
-@Override
-public ClockEra era() {
-return tablet.era();
-}
+    @Override
+    public ClockEra era() {
+        return tablet.era();
+    }
 
     @Override
     public long lastWrite() {

@@ -4,13 +4,11 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.PinRef;
 import io.minitable.rpc.NotLeaderException;
-import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
-import io.minitable.tablet.state.Overrun;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +19,7 @@ public record CommittedTablets(Replicas replicas, Ticker ticker) implements Loca
     @Override
     public List<LocalTablet> leading() {
         return replicas.leading().stream()
-                .filter(replica -> !replica.isSealed() )
+                .filter(replica -> !replica.isSealed())
                 .<LocalTablet>map(replica -> replica)
                 .toList();
     }

@@ -1,8 +1,8 @@
 package io.minitable.tablet.state;
 
-import io.minitable.protocol.ClockEra;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.PinStep;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletCommandOrBuilder;
@@ -18,13 +18,13 @@ import java.time.Duration;
  * keeps ages right. The waits, refusals and leaps here only keep watermarks moving.
  */
 public final class Overrun {
-/** Room for the writes that a tablet takes until the clock has leapt. */
-private static final long MARGIN_MICROS = 500_000;
+    /** Room for the writes that a tablet takes until the clock has leapt. */
+    private static final long MARGIN_MICROS = 500_000;
 
-/** The requests of one entry take a microsecond each, which is less than it takes to commit them. */
-private static final long COUNTING_MICROS = 1_000;
+    /** The requests of one entry take a microsecond each, which is less than it takes to commit them. */
+    private static final long COUNTING_MICROS = 1_000;
 
-private static final long AFTER_BREAK_MICROS = 30 * Micros.PER_SECOND;
+    private static final long AFTER_BREAK_MICROS = 30 * Micros.PER_SECOND;
 
     /** More than the clock jumps when its leader changes, which a node may hear of a second after its clients. */
     private static final long SMALL_LEAD_MICROS = 100_000;
@@ -35,18 +35,24 @@ private static final long AFTER_BREAK_MICROS = 30 * Micros.PER_SECOND;
     private Overrun() {}
 
     /** Notes in an entry what its leader's clock shows. */
-public static void stamp(TabletCommand.Builder entry, ClusterClock.Bounds now) {
-    entry.setProposedTimestamp(now.lowerMicros()).setClockEra(now.era()).setClockErrorMicros(now.upperMicros() - now.lowerMicros());
-}
+    public static void stamp(TabletCommand.Builder entry, ClusterClock.Bounds now) {
+        entry.setProposedTimestamp(now.lowerMicros())
+                .setClockEra(now.era())
+                .setClockErrorMicros(now.upperMicros() - now.lowerMicros());
+    }
 
-/** The era after an entry that took the tablet from one time to the other. */
-static ClockEra eraAfter(ClockEra era, TabletCommand entry, long from, long to) {
-    boolean ahead = to - entry.getProposedTimestamp() - COUNTING_MICROS > entry.getClockErrorMicros();
-    return ahead || entry.getClockEra() != era.getId()
-        ? ClockEra.newBuilder().setId(entry.getClockEra()).setSince((ahead ? to : from) + 1).build() : era;
-}
+    /** The era after an entry that took the tablet from one time to the other. */
+    static ClockEra eraAfter(ClockEra era, TabletCommand entry, long from, long to) {
+        boolean ahead = to - entry.getProposedTimestamp() - COUNTING_MICROS > entry.getClockErrorMicros();
+        return ahead || entry.getClockEra() != era.getId()
+                ? ClockEra.newBuilder()
+                        .setId(entry.getClockEra())
+                        .setSince((ahead ? to : from) + 1)
+                        .build()
+                : era;
+    }
 
-/** The latest timestamp that a client has seen, which its write has to follow. */
+    /** The latest timestamp that a client has seen, which its write has to follow. */
     public static long carriedBy(WriteRequest write) {
         long carried = Math.max(write.getAfterTimestamp(), write.getFirstSentTimestamp());
         for (int i = 0; i < write.getMutationsCount() && Mutations.restores(write.getMutations(i)); i++) {
@@ -77,18 +83,20 @@ static ClockEra eraAfter(ClockEra era, TabletCommand entry, long from, long to) 
     }
 
     /** The time to which the clock should leap so that watermarks need not wait for it to reach the tablet's, or 0. */
-public static long leapTo(Tablet tablet, ClusterClock clock) {
-    long upper = clock.upperBoundMicros();
-    return upper != 0 && tablet.last() - SMALL_LEAD_MICROS > upper ? tablet.last() + MARGIN_MICROS : 0;
-}
+    public static long leapTo(Tablet tablet, ClusterClock clock) {
+        long upper = clock.upperBoundMicros();
+        return upper != 0 && tablet.last() - SMALL_LEAD_MICROS > upper ? tablet.last() + MARGIN_MICROS : 0;
+    }
 
-/**
+    /**
      * Whether a client's timestamp is ahead of a clock that has only just started again or leapt. It is then refused, or
      * the nodes that hear of each leap late would ask for the next. Later on it is taken, as writes need no controllers.
      */
     private static boolean awaitsLeap(long timestamp, ClusterClock clock) {
         long upper = clock.upperBoundMicros();
-        return upper != 0 && timestamp > upper && clock.maxAgeMicros(upper - AFTER_BREAK_MICROS).isEmpty();
+        return upper != 0
+                && timestamp > upper
+                && clock.maxAgeMicros(upper - AFTER_BREAK_MICROS).isEmpty();
     }
 
     /** How long a write waits for the clock to pass its client's timestamp. A small lead is not worth a leap. */

@@ -1,17 +1,16 @@
 package io.minitable.tablet.state;
 
-import io.minitable.protocol.ClockEra;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Branch;
+import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
-
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletVersion;
@@ -128,14 +127,14 @@ public final class Tablet {
             unchangedSince = writes.last();
         }
         long next = Math.max(writes.last(), Overrun.fixedBy(command));
-era = Overrun.eraAfter(era, command, last, next);
-last = next;
+        era = Overrun.eraAfter(era, command, last, next);
+        last = next;
         lastWrite = command.getWritesCount() > 0 ? last : lastWrite;
         boolean firstWritten = writes.isWritten() && !record.getWritten();
         if (firstWritten) {
             record = record.toBuilder().setWritten(true).build();
         }
-        
+
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged =
@@ -305,7 +304,7 @@ last = next;
     }
 
     public ClockEra era() {
-return era;
+        return era;
     }
 
     /** Rises with every split, seal and change of members, and goes on rising in a split's child. */
