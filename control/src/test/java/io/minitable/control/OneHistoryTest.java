@@ -307,7 +307,6 @@ class OneHistoryTest {
         assertThat(catalog().accountsFor(before.version() + 1)).isFalse();
     }
 
-    /** Returns what stops all the controllers, and starts them from their disks as they are now. */
     /** Two worlds of one seed are a machine and its copy with memory, until their clients act at different instants. */
     @Test
     void controllersThatAreRestoredWithTheirMemoryGiveOutOtherIdsAndVersions() {
@@ -334,6 +333,7 @@ class OneHistoryTest {
         assertThat(lost.gaveOut(present.requireTable("clicks").id())).isFalse();
     }
 
+    /** Returns what stops all the controllers, and starts them from their disks as they are now. */
     private Runnable copyControllers() {
         cluster.runSeconds(2);
         List<Runnable> restores = new ArrayList<>();
