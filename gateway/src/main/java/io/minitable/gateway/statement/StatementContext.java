@@ -13,6 +13,7 @@ import io.minitable.sql.execute.Notice;
 import io.minitable.sql.execute.QueryContext;
 import io.minitable.sql.execute.QueryResult;
 import io.minitable.sql.execute.ReadSettings;
+import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Expression;
@@ -138,7 +139,7 @@ public final class StatementContext {
     }
 
     private Rows open(BoundQuery query, QueryContext context) {
-        Optional<List<@Nullable Object[]>> constants = Interpreter.constantRows(query.relation());
+        Optional<List<@Nullable Object[]>> constants = RowExpressions.constantRows(query.relation(), query.variables());
         if (constants.isPresent()) {
             return Rows.of(constants.get());
         }

@@ -3,20 +3,18 @@ package io.minitable.gateway.write;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.statement.Interpreter;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a write's expressions over rows that the gateway holds. */
@@ -31,28 +29,22 @@ final class Expressions {
             List<@Nullable Object[]> rows,
             Scalar condition,
             List<Scalar> outputs) {
-        Interpreter interpreter = new Interpreter(inputs);
-        if (rows.isEmpty() || (interpreter.supports(condition) && interpreter.supportsAll(outputs))) {
-            List<@Nullable Object[]> results = new ArrayList<>();
-            for (@Nullable Object[] row : rows) {
-                if (Objects.equals(interpreter.evaluate(condition, row), true)) {
-                    results.add(interpreter.evaluateAll(outputs, row));
-                }
-            }
-            return results;
+        if (rows.isEmpty()) {
+            return rows;
         }
-        Relation held = new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
-        // Constants stay here. They differ from one statement to the next, and no plan could be used twice.
-        Predicate<Scalar> isKnown = output -> output instanceof Scalar.Constant && interpreter.supports(output);
-        List<Scalar> unknown = outputs.stream().filter(isKnown.negate()).toList();
-        return Rows.map(select(context, write, held, condition, unknown).toList(), computed -> {
-            @Nullable Object[] values = new @Nullable Object[outputs.size()];
-            for (int i = 0, next = 0; i < values.length; i++) {
-                values[i] =
-                        isKnown.test(outputs.get(i)) ? ((Scalar.Constant) outputs.get(i)).value() : computed[next++];
-            }
-            return values;
-        });
+        return RowExpressions.of(inputs, condition, outputs, write.variables())
+                .flatMap(expressions -> expressions.over(rows))
+                .orElseGet(() -> {
+                    Relation held =
+                            new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
+                    // Constants stay here. They differ from one statement to the next, and no plan could be used twice.
+                    List<Scalar> unknown = outputs.stream()
+                            .filter(output -> !RowExpressions.isLiteral(output))
+                            .toList();
+                    return Rows.map(
+                            select(context, write, held, condition, unknown).toList(),
+                            computed -> RowExpressions.withConstants(outputs, computed));
+                });
     }
 
     static Rows select(

@@ -4,13 +4,13 @@ import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.statement.Interpreter;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.LoneChange.Miss;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.util.Arrays;
@@ -63,7 +63,7 @@ final class Inserts {
             return Optional.empty();
         }
         BoundWrite.OnConflict conflict = insert.onConflict();
-        return Interpreter.constantRows(insert.source()).flatMap(rows -> {
+        return RowExpressions.constantRows(insert.source(), write.variables()).flatMap(rows -> {
             List<@Nullable Object> row = Arrays.asList(rows.getFirst());
             Change insertion = NewRows.insertion(schema, row);
             if (conflict == null || conflict.assignments().isEmpty()) {

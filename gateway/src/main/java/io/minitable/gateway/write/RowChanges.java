@@ -6,12 +6,12 @@ import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.statement.Interpreter;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.rpc.Futures;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.tree.Scalar;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,8 +127,7 @@ final class RowChanges implements Sender.Revision {
      * change that applies only if the row is still the same. That is so even when the statement leaves the row alone.
      */
     Optional<Supplier<Change>> guess(Change wanted) {
-        Interpreter interpreter = new Interpreter(inputs);
-        if (!interpreter.supports(condition) || !interpreter.supportsAll(outputs)) {
+        if (RowExpressions.of(inputs, condition, outputs, write.variables()).isEmpty()) {
             return Optional.empty();
         }
         CompletableFuture<Optional<Row>> read = context.source(write.table()).get(wanted.key());
