@@ -79,6 +79,7 @@ specification that it was built to. None of them is in this repository.
 **Running it**
 
 - [What an operator's mistakes should cost](operating.md)
+- [Backups, and fencing a restore's late writes](backups.md)
 
 **Testing and measuring**
 

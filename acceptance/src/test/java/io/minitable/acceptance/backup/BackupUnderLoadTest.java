@@ -163,6 +163,22 @@ class BackupUnderLoadTest {
     }
 
     @Test
+    void ofTwoBackupsToOnePrefixAtOnceOnlyTheFirstToFinishIsKept() throws Exception {
+        assumeTrue(Minio.isInstalled(), "run .ci/install-minio");
+        source.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, body text)",
+                "INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(1, 250) n");
+        target.execute("CREATE TABLE docs (id int PRIMARY KEY)", "INSERT INTO docs VALUES (1)");
+        String location = "('" + Minio.BUCKET + "/nightly/contested')";
+        Future<String> slow = inBackground(() -> source.value("CALL minitable.backup" + location));
+        awaitRowsWritten();
+        target.execute("CALL minitable.backup" + location, "DROP TABLE docs");
+        assertThat(assertThrows(ExecutionException.class, slow::get)).hasMessageContaining("already a backup");
+        target.execute("CALL minitable.restore" + location);
+        assertThat(target.query("SELECT * FROM docs")).containsExactly(List.of("1"));
+    }
+
+    @Test
     void aWrongSecretIsReportedWithoutBeingShown() throws Exception {
         assumeTrue(Minio.isInstalled(), "run .ci/install-minio");
         String wrong = "a-wrong-secret";

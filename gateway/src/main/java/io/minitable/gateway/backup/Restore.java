@@ -83,18 +83,17 @@ final class Restore {
             staged.forEach(each -> finish.addTableIds(each.getId()));
             change(Stream.of(finish.build()).map(controllers::finishRestore));
         } catch (MinitableException failure) {
-            job.tidy("tables named " + namePrefix + "* may be left", briefly -> {
-                for (Source source : sources) {
-                    if (briefly.await(cluster.refreshCatalog())
-                            .table(source.stagingName())
-                            .isPresent()) {
-                        var _ = briefly.await(controllers.dropTable(source.stagingName()));
-                    }
-                }
-            });
+            job.tidy("tables named " + namePrefix + "* may be left", this::dropOwnTables);
             throw failure;
         }
         return job.summary(sources.size());
+    }
+
+    private void dropOwnTables(Cancellation cancellation) {
+        var _ = cancellation.await(Futures.all(cancellation.await(cluster.refreshCatalog()).tables().stream()
+                .filter(table -> table.name().startsWith(namePrefix))
+                .map(table -> controllers.dropTable(table.name()))
+                .toList()));
     }
 
     /** The text names the table either exactly or as SQL would write it. */

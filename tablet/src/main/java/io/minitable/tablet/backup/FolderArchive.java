@@ -8,6 +8,7 @@ import io.minitable.core.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -112,14 +113,17 @@ final class FolderArchive implements Archive {
     @Override
     public void deleteFolder(String name) {
         var _ = use("delete", name, parts -> {
-            if (Files.exists(parts)) {
+            while (Files.exists(parts)) {
                 try (Stream<Path> files = Files.list(parts)) {
                     for (Path file : files.toList()) {
                         Files.deleteIfExists(file);
                     }
+                    Files.deleteIfExists(parts);
+                } catch (DirectoryNotEmptyException late) {
+                    // A server was still writing its last part.
                 }
             }
-            return Files.deleteIfExists(parts);
+            return true;
         });
     }
 }
