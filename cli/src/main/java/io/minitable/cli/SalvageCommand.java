@@ -71,7 +71,7 @@ final class SalvageCommand implements Callable<Integer> {
     /** The last version of each row, with its commit timestamp, by which an operator picks the lost ones. */
     private void printSampleStore(CSVPrinter out) throws IOException {
         try (ColumnShard store = ColumnStorage.inspect(file)) {
-            TableSchema schema = store.schema();
+            TableSchema schema = store.schema().withoutDropped();
             out.print(TableSchema.COMMIT_TIMESTAMP);
             out.printRecord(schema.columns().stream().map(Column::name));
             for (long bandId : store.floors().keySet()) {
@@ -99,7 +99,8 @@ final class SalvageCommand implements Callable<Integer> {
                 throw SqlState.UNDEFINED_TABLE.error(
                         "the table of " + file + " had been dropped, so its columns are unknown");
             }
-            TableSchema schema = Messages.schema(header.getRequest().getTable().getSchema());
+            TableSchema schema =
+                    Messages.schema(header.getRequest().getTable().getSchema()).withoutDropped();
             out.printRecord(schema.columns().stream().map(Column::name));
             for (StoredRow row = StoredRow.parseDelimitedFrom(rows);
                     row != null;

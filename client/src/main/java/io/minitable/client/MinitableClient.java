@@ -3,6 +3,7 @@ package io.minitable.client;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
@@ -75,10 +76,12 @@ public final class MinitableClient implements AutoCloseable {
                 DescribeTableRequest.newBuilder().setName(name).build();
         return controllers
                 .call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout())
-                .thenApply(response -> table(Catalog.Table.of(response.getTable())));
+                .thenApply(response -> table(new Catalog.Table(
+                        response.getTable(),
+                        Messages.schema(response.getTable().getSchema()).withoutDropped())));
     }
 
-    /** Opens a table from a catalog that the caller already has, which costs next to nothing. */
+    /** Opens a table from a catalog that the caller already has, which costs next to nothing. Its schema is the given one. */
     public Table table(Catalog.Table table) {
         return new Table(table, session(table));
     }

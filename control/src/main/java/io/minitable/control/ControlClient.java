@@ -7,8 +7,11 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AddColumn;
+import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.CreateView;
+import io.minitable.protocol.DropViews;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.ForceRequest;
@@ -21,12 +24,15 @@ import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.RecoverTable;
+import io.minitable.protocol.Rename;
 import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.SplitAtKey;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TabletListing;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
@@ -78,6 +84,39 @@ public final class ControlClient {
     /** Fails with 42P01 if there is no such table, as do all the calls that name one. */
     public CompletableFuture<String> dropTable(String name) {
         return change(CatalogChange.newBuilder().setDropTable(name));
+    }
+
+    /** Drops the views over it too, for which {@link #dropTable} fails with 2BP01. */
+    public CompletableFuture<String> dropTableAndViews(String name) {
+        return change(CatalogChange.newBuilder().setDropTableAndViews(name));
+    }
+
+    /** Fails with 55000 if the table is no longer as given. The views that read the cascading columns go with them. */
+    public CompletableFuture<String> alterTable(
+            Catalog.Table table, TableSchema after, List<Integer> cascadingColumns) {
+        return change(CatalogChange.newBuilder()
+                .setAlterTable(AlterTable.newBuilder()
+                        .setTable(table.name())
+                        .setBefore(Messages.of(table.schema()))
+                        .setAfter(Messages.of(after))
+                        .addAllCascadingColumns(cascadingColumns)));
+    }
+
+    /** Renames a table or a view. */
+    public CompletableFuture<String> rename(String name, String newName) {
+        return change(CatalogChange.newBuilder()
+                .setRename(Rename.newBuilder().setName(name).setNewName(newName)));
+    }
+
+    /** Fails with 55000 if one of its sources has changed since it was bound. */
+    public CompletableFuture<String> createView(ViewDescriptor view, boolean replace) {
+        return change(CatalogChange.newBuilder()
+                .setCreateView(CreateView.newBuilder().setView(view).setReplace(replace)));
+    }
+
+    public CompletableFuture<String> dropViews(List<String> names, boolean cascade) {
+        return change(CatalogChange.newBuilder()
+                .setDropViews(DropViews.newBuilder().addAllNames(names).setCascade(cascade)));
     }
 
     public CompletableFuture<String> truncateTable(String name) {

@@ -16,6 +16,7 @@ public record SqlState(String code) {
     public static final SqlState NOT_NULL_VIOLATION = new SqlState("23502");
     public static final SqlState UNIQUE_VIOLATION = new SqlState("23505");
     public static final SqlState INVALID_AUTHORIZATION = new SqlState("28000");
+    public static final SqlState DEPENDENT_OBJECTS_EXIST = new SqlState("2BP01");
     public static final SqlState SERIALIZATION_FAILURE = new SqlState("40001");
     public static final SqlState OUTCOME_UNKNOWN = new SqlState("40003");
     public static final SqlState INSUFFICIENT_PRIVILEGE = new SqlState("42501");
@@ -25,6 +26,7 @@ public record SqlState(String code) {
     public static final SqlState UNDEFINED_OBJECT = new SqlState("42704");
     public static final SqlState DUPLICATE_OBJECT = new SqlState("42710");
     public static final SqlState DATATYPE_MISMATCH = new SqlState("42804");
+    public static final SqlState WRONG_OBJECT_TYPE = new SqlState("42809");
     public static final SqlState UNDEFINED_FUNCTION = new SqlState("42883");
     public static final SqlState UNDEFINED_TABLE = new SqlState("42P01");
     public static final SqlState DUPLICATE_TABLE = new SqlState("42P07");

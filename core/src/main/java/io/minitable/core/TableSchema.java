@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table's columns and primary key. It turns a row, a list of values in column order, into a {@link Key} and a
  * {@link RowValue}, checking every value on the way, and back.
+ *
+ * <p>A column's position never changes. One that is dropped stays in the list, and is always NULL.
  */
 public final class TableSchema {
     /** The hidden column that holds the commit timestamp of a row's current version. */
@@ -21,14 +23,30 @@ public final class TableSchema {
 
     public static final int MAX_COLUMNS = 1600;
 
+    private static final int DROPPED = -1;
+
     private final List<Column> columns;
     private final List<Integer> keyColumns;
     private final List<Integer> valueColumns;
+    /** For each cell of a row, its column's position or {@link #DROPPED}. */
+    private final int[] cellColumns;
+
     private final List<ColumnType> keyTypes;
     private final Map<String, Integer> positions = new HashMap<>();
 
     /** Makes a schema whose key is the columns at these positions, which become NOT NULL. */
     public TableSchema(List<Column> columns, List<Integer> keyColumns) {
+        this(
+                columns,
+                keyColumns,
+                IntStream.range(0, columns.size())
+                        .filter(i -> !keyColumns.contains(i))
+                        .map(i -> columns.get(i).dropped() ? DROPPED : i)
+                        .toArray());
+    }
+
+    private TableSchema(List<Column> columns, List<Integer> keyColumns, int[] cellColumns) {
+        this.cellColumns = cellColumns;
         this.keyColumns = List.copyOf(keyColumns);
         this.columns = IntStream.range(0, columns.size())
                 .mapToObj(i -> keyColumns.contains(i) ? asKeyColumn(columns.get(i)) : columns.get(i))
@@ -74,11 +92,30 @@ public final class TableSchema {
                     "key column \"" + column.name() + "\" cannot have type " + column.type(),
                     "Use an integer, text, date, timestamp, boolean, bytea or uuid column.");
         }
-        return new Column(column.name(), column.type(), true, column.defaultValue());
+        return column.withNotNull(true);
     }
 
     public List<Column> columns() {
         return columns;
+    }
+
+    /** The positions of the columns that are not dropped. */
+    public List<Integer> liveColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(i -> !columns.get(i).dropped())
+                .boxed()
+                .toList();
+    }
+
+    /** The table as its users see it. It reads and writes the same bytes, but its positions are not the servers'. */
+    public TableSchema withoutDropped() {
+        List<Integer> live = liveColumns();
+        return new TableSchema(
+                live.stream().map(columns::get).toList(),
+                keyColumns.stream().map(live::indexOf).toList(),
+                IntStream.of(cellColumns)
+                        .map(position -> position == DROPPED ? DROPPED : live.indexOf(position))
+                        .toArray());
     }
 
     /** The positions of the key's columns, in key order. */
@@ -95,12 +132,23 @@ public final class TableSchema {
         return keyTypes;
     }
 
-    public int positionOf(String columnName) {
+    public boolean hasColumn(String columnName) {
         Integer position = positions.get(columnName);
-        if (position == null) {
+        return position != null && !columns.get(position).dropped();
+    }
+
+    public int positionOf(String columnName) {
+        if (!hasColumn(columnName)) {
             throw SqlState.UNDEFINED_COLUMN.error("column \"" + columnName + "\" does not exist");
         }
-        return position;
+        return requireNonNull(positions.get(columnName));
+    }
+
+    /** The schema with another definition of the column at a position. */
+    public TableSchema withColumn(int position, Column changed) {
+        List<Column> altered = new ArrayList<>(columns);
+        altered.set(position, changed);
+        return new TableSchema(altered, keyColumns);
     }
 
     public TableSchema withColumn(Column added) {
@@ -141,8 +189,8 @@ public final class TableSchema {
     public ByteString valueOf(List<? extends @Nullable Object> row) {
         requireSize(row, columns.size(), "row");
         RowValue.Builder cells = new RowValue.Builder(384);
-        for (int position : valueColumns) {
-            cells.add(columns.get(position).coerce(row.get(position)));
+        for (int position : cellColumns) {
+            cells.add(position == DROPPED ? null : columns.get(position).coerce(row.get(position)));
         }
         return bounded(cells.build());
     }
@@ -154,8 +202,10 @@ public final class TableSchema {
                     "a primary key cannot be changed", "Insert the row under its new key, and delete the old one.");
         }
         RowValue.Builder cells = new RowValue.Builder(64);
-        for (Integer position : valueColumns) {
-            if (changes.containsKey(position)) {
+        for (int position : cellColumns) {
+            if (position == DROPPED) {
+                cells.add(null);
+            } else if (changes.containsKey(position)) {
                 cells.add(columns.get(position).coerce(changes.get(position)));
             } else {
                 cells.addAbsent();
@@ -172,9 +222,11 @@ public final class TableSchema {
             row[keyColumns.get(i)] = keyValues.get(i);
         }
         RowValue.Cursor cells = new RowValue.Cursor(value.toByteArray());
-        for (int position : valueColumns) {
+        for (int position : cellColumns) {
             cells.next();
-            row[position] = cells.value(columns.get(position));
+            if (position != DROPPED) {
+                row[position] = cells.value(columns.get(position));
+            }
         }
         return Arrays.asList(row);
     }

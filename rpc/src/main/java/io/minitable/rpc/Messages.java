@@ -68,7 +68,11 @@ public final class Messages {
                 .setKind(column.type().kind().name())
                 .setPrecision(column.type().precision())
                 .setScale(column.type().scale())
-                .setNotNull(column.notNull());
+                .setNotNull(column.notNull())
+                .setDropped(column.dropped());
+        if (column.defaultSql() != null) {
+            message.setDefaultSql(column.defaultSql());
+        }
         if (column.defaultValue() != null) {
             message.setDefaultCell(ByteString.copyFrom(Cells.encode(column.defaultValue())));
         }
@@ -80,7 +84,13 @@ public final class Messages {
                 new ColumnType(ColumnType.Kind.valueOf(column.getKind()), column.getPrecision(), column.getScale());
         byte[] cell = column.getDefaultCell().toByteArray();
         Object defaultValue = column.hasDefaultCell() ? Cells.decode(type, cell, 0, cell.length) : null;
-        return new Column(column.getName(), type, column.getNotNull(), defaultValue);
+        return new Column(
+                column.getName(),
+                type,
+                column.getNotNull(),
+                defaultValue,
+                column.hasDefaultSql() ? column.getDefaultSql() : null,
+                column.getDropped());
     }
 
     public static Failure of(MinitableException error) {

@@ -300,7 +300,7 @@ class WritesTest {
     void definitionsAreCheckedBeforeAnythingChanges() throws SQLException {
         sql.refuses("42P16", "CREATE TABLE w_defined (id integer)");
         sql.refuses("0A000", "CREATE TABLE w_defined (id real PRIMARY KEY)");
-        sql.refuses("0A000", "CREATE TABLE w_defined (id integer PRIMARY KEY, at timestamptz DEFAULT now())");
+        sql.refuses("0A000", "CREATE TABLE w_defined (id integer PRIMARY KEY, next integer DEFAULT id + 1)");
         sql.run("CREATE TABLE w_defined (id integer PRIMARY KEY)");
         sql.run("CREATE TABLE IF NOT EXISTS w_defined (other text PRIMARY KEY)");
         sql.refuses("42P07", "CREATE TABLE w_defined (id integer PRIMARY KEY)");

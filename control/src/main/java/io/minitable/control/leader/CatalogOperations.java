@@ -11,10 +11,14 @@ import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.NodeDescription;
+import io.minitable.protocol.NodeRecord;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +28,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Checks and commits changes to the catalog, and waits for the tablets that they start or seal. */
 final class CatalogOperations {
@@ -73,6 +78,10 @@ final class CatalogOperations {
             var _ = Messages.column(change.getAddColumn().getColumn());
             requireWitness(change.getAddColumn().getTable());
         }
+        if (change.hasAlterTable()) {
+            var _ = Messages.schema(change.getAlterTable().getAfter());
+            requireWitness(change.getAlterTable().getTable());
+        }
         if (!change.hasCreateTable()) {
             return commit(command);
         }
@@ -106,7 +115,7 @@ final class CatalogOperations {
                 .anyMatch(voter -> nodes.isUp(voter.getId()));
         if (!witnessed) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "all the tablet servers of \"" + table + "\" are down", "Start one, and add the column then.");
+                    "all the tablet servers of \"" + table + "\" are down", "Start one, and alter the table then.");
         }
     }
 
@@ -159,7 +168,39 @@ final class CatalogOperations {
                 shards);
     }
 
+    /** A gateway finds out by itself that a name is new, but not that one has gone or means something else. */
+    private static boolean changesNames(CatalogChange change) {
+        return change.hasAlterTable()
+                || change.hasRename()
+                || change.hasDropViews()
+                || change.getCreateView().getReplace();
+    }
+
+    /** The caller reads the catalog itself, so a lone gateway is not waited for. */
+    private OperationResponse awaitGateways(long requestId) {
+        long version = term.state().catalog().state().getViewsVersion();
+        for (Catalog.Table table : term.state().catalog().tables()) {
+            version = Math.max(version, table.descriptor().getAlteredVersion());
+        }
+        List<NodeRef> behind = nodes.unawareOf(version).stream()
+                .map(NodeRecord::getDescription)
+                .filter(node -> node.getRolesList().contains(NodeRole.GATEWAY))
+                .map(NodeDescription::getNode)
+                .toList();
+        if (behind.isEmpty() || nodes.servers(NodeRole.GATEWAY).size() == 1) {
+            return Operation.done();
+        }
+        String detail = "not every gateway has confirmed the change: "
+                + behind.stream().map(NodeRef::getName).collect(Collectors.joining(", "));
+        return behind.stream().anyMatch(node -> nodes.isUp(node.getId())) && isWithin(PATIENCE, requestId)
+                ? Operation.waiting(detail)
+                : Operation.done(detail);
+    }
+
     private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
+        if (changesNames(change)) {
+            return awaitGateways(requestId);
+        }
         Optional<TableTablets> table = term.directory().table(tableId);
         Optional<String> unsealed = table.flatMap(found -> found.isRetired()
                         ? Optional.of(found)

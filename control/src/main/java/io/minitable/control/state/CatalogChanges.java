@@ -1,10 +1,7 @@
 package io.minitable.control.state;
 
-import io.minitable.core.Column;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
-import io.minitable.core.TableSchema;
-import io.minitable.protocol.AddColumn;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.CreateTable;
@@ -15,8 +12,7 @@ import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
-import io.minitable.rpc.Messages;
-import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Views;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,10 +21,14 @@ import java.util.TreeMap;
 final class CatalogChanges {
     private final CatalogStore store;
     private final TabletDirectory directory;
+    private final ViewChanges views;
+    private final Alterations alterations;
 
     CatalogChanges(CatalogStore store, TabletDirectory directory) {
         this.store = store;
         this.directory = directory;
+        this.views = new ViewChanges(store);
+        this.alterations = new Alterations(store, directory, views);
     }
 
     /** Returns the table generation that was made or dropped, or 0. */
@@ -41,10 +41,19 @@ final class CatalogChanges {
             case DROP_TABLE -> {
                 return drop(table(change.getDropTable()));
             }
+            case DROP_TABLE_AND_VIEWS -> {
+                TableDescriptor table = table(change.getDropTableAndViews());
+                views.dropWithReaders(List.of(table.getName()));
+                return drop(table);
+            }
             case TRUNCATE_TABLE -> {
                 return truncate(table(change.getTruncateTable()));
             }
-            case ADD_COLUMN -> addColumn(change.getAddColumn());
+            case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
+            case ALTER_TABLE -> alterations.alter(change.getAlterTable());
+            case RENAME -> alterations.rename(change.getRename());
+            case CREATE_VIEW -> views.create(change.getCreateView());
+            case DROP_VIEWS -> views.drop(change.getDropViews());
             case CREATE_SAMPLE -> createSample(change.getCreateSample());
             case DROP_SAMPLE -> dropSample(change.getDropSample());
             case CREATE_ROLE -> createRole(change.getCreateRole());
@@ -61,9 +70,7 @@ final class CatalogChanges {
     }
 
     private long create(CreateTable request, ControlCommand.ChangeCatalog placement) {
-        if (store.catalog().table(request.getName()).isPresent()) {
-            throw SqlState.DUPLICATE_TABLE.error("relation \"" + request.getName() + "\" already exists");
-        }
+        store.requireFreeName(request.getName());
         TableDescriptor.Builder table = TableDescriptor.newBuilder()
                 .setId(store.nextId())
                 .setName(request.getName())
@@ -89,6 +96,7 @@ final class CatalogChanges {
     }
 
     private long drop(TableDescriptor table) {
+        Views.requireUnread("table " + table.getName(), store.catalog().views().readersOf(table.getName()));
         store.remove(table);
         directory.retire(table.getId());
         return table.getId();
@@ -107,19 +115,6 @@ final class CatalogChanges {
         directory.retire(old.getId());
         store.put(SampleBands.rebuilt(table, store::nextId));
         return table.getId();
-    }
-
-    private void addColumn(AddColumn request) {
-        Catalog.Table table = store.catalog().requireTable(request.getTable());
-        Column column = Messages.column(request.getColumn());
-        TableSchema schema = table.schema().withColumn(column);
-        if (column.notNull() && column.defaultValue() == null) {
-            throw SqlState.NOT_NULL_VIOLATION.error(
-                    "column \"" + column.name() + "\" of relation \"" + table.name() + "\" would contain null values",
-                    "Give the column a DEFAULT, or allow NULL.");
-        }
-        store.requireRoomFor(request);
-        store.put(table.descriptor().toBuilder().setSchema(Messages.of(schema)).build());
     }
 
     private void createSample(SampleOfTable sample) {

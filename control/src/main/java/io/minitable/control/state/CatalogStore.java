@@ -8,6 +8,7 @@ import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.Skipped;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,7 +65,7 @@ final class CatalogStore implements CatalogEditor {
     @Override
     public void put(TableDescriptor table) {
         List<TableDescriptor> tables = new ArrayList<>(catalog.state().getTablesList());
-        tables.removeIf(other -> other.getName().equals(table.getName()));
+        tables.removeIf(other -> other.getName().equals(table.getName()) || other.getId() == table.getId());
         boolean needsOrdinal = catalog.table(table.getId()).isEmpty() && idsLeftOut() > 0;
         tables.add(
                 needsOrdinal
@@ -74,6 +75,12 @@ final class CatalogStore implements CatalogEditor {
                         : table);
         tables.sort(Comparator.comparing(TableDescriptor::getName));
         publish(catalog.state().toBuilder().clearTables().addAllTables(tables));
+    }
+
+    /** Uses up an id, for a number that no table has as its ordinal or in the place of one. */
+    long nextOrdinal() {
+        long id = nextId();
+        return id - idsLeftOut();
     }
 
     private long idsLeftOut() {
@@ -93,7 +100,34 @@ final class CatalogStore implements CatalogEditor {
     void setRoles(Collection<SqlRole> roles) {
         CatalogState.Builder next = catalog.state().toBuilder().clearRoles().addAllRoles(roles);
         if (!next.getRolesList().equals(catalog.state().getRolesList())) {
-            publish(next.setRolesVersion(catalog.version() + 1 + versionGap));
+            publish(next.setRolesVersion(nextVersion()));
+        }
+    }
+
+    void setViews(Collection<ViewDescriptor> views) {
+        List<ViewDescriptor> sorted = views.stream()
+                .sorted(Comparator.comparing(ViewDescriptor::getName))
+                .toList();
+        if (!sorted.equals(catalog.state().getViewsList())) {
+            publish(catalog.state().toBuilder().clearViews().addAllViews(sorted).setViewsVersion(nextVersion()));
+        }
+    }
+
+    /** Fails if a table or a view has the name. */
+    void requireNoRelation(String name) {
+        if (catalog.table(name).isPresent() || catalog.views().named(name).isPresent()) {
+            throw SqlState.DUPLICATE_TABLE.error("relation \"" + name + "\" already exists");
+        }
+    }
+
+    /** Fails also if views still read a table of this name that is out of service, since they would misread another. */
+    void requireFreeName(String name) {
+        requireNoRelation(name);
+        List<String> readers = catalog.views().readersOf(name);
+        if (!readers.isEmpty()) {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "view " + readers.getFirst() + " reads a table \"" + name + "\" that is out of service",
+                    "Recover that table, or drop the view.");
         }
     }
 
@@ -101,7 +135,7 @@ final class CatalogStore implements CatalogEditor {
         if (catalog.state().getSerializedSize() + addition.getSerializedSize() > MAX_CATALOG_BYTES) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "the catalog would exceed its limit of " + (MAX_CATALOG_BYTES >> 20) + " MiB",
-                    "Drop the tables and roles that are no longer needed.");
+                    "Drop the tables, views and roles that are no longer needed.");
         }
     }
 
@@ -176,9 +210,14 @@ final class CatalogStore implements CatalogEditor {
         nextId = restoredNextId;
     }
 
+    /** The version that the next change will make. */
+    long nextVersion() {
+        return catalog.version() + 1 + versionGap;
+    }
+
     private void publish(CatalogState.Builder next) {
         if (!next.build().equals(catalog.state())) {
-            long version = catalog.version() + 1 + versionGap;
+            long version = nextVersion();
             if (versionGap > 0) {
                 next.addRecentVersionGapsBuilder()
                         .setFrom(catalog.version() + 1)

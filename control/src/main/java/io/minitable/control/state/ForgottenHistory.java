@@ -11,16 +11,20 @@ import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Makes up for what controllers forgot by going back in time, from a catalog that a node remembers.
  *
- * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, unless they have
- * changed since. A table whose making or end was forgotten is kept out of service with all its data, until an operator
+ * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, views and
+ * the names and defaults of tables and columns, unless they have changed since. A table whose making or end was forgotten is kept out of service with all its data, until an operator
  * recovers or discards it.
  */
 final class ForgottenHistory {
@@ -46,8 +50,10 @@ final class ForgottenHistory {
                 takeOutOfService(table.descriptor(), "the controllers forgot that it was dropped or truncated");
             }
         }
+        recallNames(remembered);
         remembered.tables().forEach(table -> recall(table.descriptor()));
         remembered.state().getKeptTablesList().forEach(kept -> recall(kept.getTable()));
+        recallViews(remembered);
         store.edit(next -> {
             next.addRecalledVersions(remembered.version());
             if (remembered.accountsFor(next.getRolesVersion())
@@ -57,6 +63,47 @@ final class ForgottenHistory {
                         .setRolesVersion(remembered.state().getRolesVersion());
             }
         });
+    }
+
+    /** Tables may have swapped names, so all are renamed at once; or none, if another table has one of the names. */
+    private void recallNames(Catalog remembered) {
+        Map<String, TableDescriptor> byName = new TreeMap<>();
+        for (Catalog.Table present : store.catalog().tables()) {
+            String name = remembered
+                    .table(present.id())
+                    .filter(table -> table.descriptor().getAlteredVersion()
+                            > present.descriptor().getAlteredVersion())
+                    .orElse(present)
+                    .name();
+            byName.put(name, present.descriptor().toBuilder().setName(name).build());
+        }
+        if (byName.size() == store.catalog().tables().size()) {
+            byName.forEach((name, table) -> directory.rename(table.getId(), name));
+            store.edit(next -> next.clearTables().addAllTables(byName.values()));
+        }
+    }
+
+    /** A view knows its sources by name, so one is left out if a name of its has come to mean another table. */
+    private void recallViews(Catalog remembered) {
+        Catalog present = store.catalog();
+        long version = remembered.state().getViewsVersion();
+        if (remembered.accountsFor(present.state().getViewsVersion())
+                && version > present.state().getViewsVersion()) {
+            Set<String> misread = remembered
+                    .views()
+                    .withReaders(present.tables().stream()
+                            .filter(table -> !remembered
+                                    .table(table.name())
+                                    .map(Catalog.Table::id)
+                                    .equals(Optional.of(table.id())))
+                            .map(Catalog.Table::name)
+                            .toList());
+            store.edit(next -> next.clearViews()
+                    .addAllViews(remembered.views().all().stream()
+                            .filter(view -> !misread.contains(view.getName()))
+                            .toList())
+                    .setViewsVersion(version));
+        }
     }
 
     private void recall(TableDescriptor remembered) {
@@ -71,7 +118,9 @@ final class ForgottenHistory {
             TableDescriptor present = store.catalog().table(id).orElseThrow().descriptor();
             TableDescriptor merged = merged(present, remembered);
             List<ColumnDescriptor> columns = present.getSchema().getColumnsList();
-            if (merged.getSchema().getColumnsList().subList(0, columns.size()).equals(columns)) {
+            if (IntStream.range(0, columns.size())
+                    .allMatch(i -> Alterations.isSameColumn(
+                            columns.get(i), merged.getSchema().getColumns(i)))) {
                 store.put(merged);
             } else {
                 takeOutOfService(merged, "a column was added in the place of one that the controllers had forgotten");
@@ -85,26 +134,34 @@ final class ForgottenHistory {
     private static TableDescriptor merged(TableDescriptor present, TableDescriptor remembered) {
         SchemaDescriptor.Builder schema = present.getSchema().toBuilder();
         List<ColumnDescriptor> columns = remembered.getSchema().getColumnsList();
+        boolean isNewer = remembered.getAlteredVersion() > present.getAlteredVersion();
         for (int position = 0; position < columns.size(); position++) {
+            ColumnDescriptor column = columns.get(position);
             if (position == schema.getColumnsCount()) {
-                ColumnDescriptor column = columns.get(position);
-                boolean nameIsTaken = schema.getColumnsList().stream()
-                        .anyMatch(other -> other.getName().equals(column.getName()));
-                schema.addColumns(
-                        nameIsTaken
-                                ? column.toBuilder()
-                                        .setName("_column_" + (position + 1))
-                                        .build()
-                                : column);
-            } else if (!schema.getColumns(position).equals(columns.get(position))
-                    && !schema.getKeyColumnsList().contains(position)) {
+                schema.addColumns(column);
+            } else if (Alterations.isSameColumn(schema.getColumns(position), column)) {
+                // Rows that were written after a drop, or after NOT NULL was dropped, hold NULL.
+                ColumnDescriptor known = schema.getColumns(position);
+                schema.setColumns(
+                        position,
+                        (column.getDropped() || (isNewer && !known.getDropped()) ? column : known)
+                                .toBuilder().setNotNull(column.getNotNull() && known.getNotNull()));
+            } else if (!schema.getKeyColumnsList().contains(position)) {
                 schema.setColumns(position, Messages.of(Column.of("_mixed_" + (position + 1), ColumnType.BYTEA)));
+            }
+        }
+        Set<String> names = new HashSet<>();
+        for (int position = 0; position < schema.getColumnsCount(); position++) {
+            ColumnDescriptor.Builder column = schema.getColumnsBuilder(position);
+            for (String name = "_column_" + (position + 1); !names.add(column.getName()); name += "_") {
+                column.setFirstName(Alterations.firstName(column.build())).setName(name);
             }
         }
         Set<Long> abandoned = new LinkedHashSet<>(present.getAbandonedTabletIdsList());
         abandoned.addAll(remembered.getAbandonedTabletIdsList());
         return present.toBuilder()
                 .setSchema(schema)
+                .setAlteredVersion(Math.max(present.getAlteredVersion(), remembered.getAlteredVersion()))
                 .clearAbandonedTabletIds()
                 .addAllAbandonedTabletIds(abandoned)
                 .build();
@@ -128,6 +185,11 @@ final class ForgottenHistory {
         if (store.catalog().table(name).isPresent()) {
             throw SqlState.DUPLICATE_TABLE.error(
                     "relation \"" + name + "\" already exists", "Recover it under another name.");
+        }
+        if (name.equals(kept.getName())) {
+            store.requireNoRelation(name);
+        } else {
+            store.requireFreeName(name);
         }
         store.release(id);
         TableTablets tablets = directory.add(id, name, 0);

@@ -1,26 +1,25 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
-import io.minitable.core.Column;
-import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.sql.bind.Binder;
-import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.bind.Parameters;
-import io.minitable.sql.syntax.Expression;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Views;
+import io.minitable.sql.bind.ViewBinder;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** CREATE, ALTER, DROP and TRUNCATE. */
 public final class Definitions {
@@ -42,7 +41,11 @@ public final class Definitions {
             case Statement.CreateTable create -> tables.command("CREATE TABLE", () -> tables.create(create));
             case Statement.DropTable drop -> tables.command("DROP TABLE", () -> tables.drop(drop));
             case Statement.Truncate truncate -> tables.command("TRUNCATE TABLE", () -> tables.truncate(truncate));
-            case Statement.AddColumn add -> tables.command("ALTER TABLE", () -> tables.addColumn(add));
+            case Statement.AlterTable alter -> tables.command("ALTER TABLE", () -> tables.alter(alter));
+            case Statement.Rename rename ->
+                tables.command(rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE", () -> tables.rename(rename));
+            case Statement.CreateView create -> tables.command("CREATE VIEW", () -> tables.createView(create));
+            case Statement.DropView drop -> tables.command("DROP VIEW", () -> tables.dropViews(drop));
             case Statement.CreateRole create -> tables.command("CREATE ROLE", () -> roles.create(create));
             case Statement.AlterRole alter -> Plan.command("ALTER ROLE", () -> roles.alter(alter));
             case Statement.DropRole drop -> tables.command("DROP ROLE", () -> roles.drop(drop));
@@ -61,7 +64,9 @@ public final class Definitions {
     private void create(Statement.CreateTable create) {
         String name = StatementContext.userTable(create.table());
         TableSchema schema = TableSchema.of(
-                create.columns().stream().map(this::column).toList(),
+                create.columns().stream()
+                        .map(new ColumnChanges(context)::column)
+                        .toList(),
                 create.primaryKey().toArray(String[]::new));
         Map<String, List<Key>> splits = new HashMap<>();
         create.options().forEach(option -> splits.put(option.name(), splitKeys(option, schema)));
@@ -91,9 +96,19 @@ public final class Definitions {
     }
 
     private void drop(Statement.DropTable drop) {
-        for (String name : names(drop.tables(), !drop.ifExists())) {
-            context.awaitChange(controllers.dropTable(name), SqlState.UNDEFINED_TABLE, drop.ifExists());
+        List<String> names = names(drop.tables(), !drop.ifExists());
+        Catalog before = drop.cascade() || names.size() > 1 ? context.newestCatalog() : Catalog.EMPTY;
+        if (!drop.cascade()) {
+            names.forEach(
+                    name -> Views.requireUnread("table " + name, before.views().readersOf(name)));
         }
+        for (String name : names) {
+            context.awaitChange(
+                    drop.cascade() ? controllers.dropTableAndViews(name) : controllers.dropTable(name),
+                    SqlState.UNDEFINED_TABLE,
+                    drop.ifExists());
+        }
+        noteCascade(before.views().withReaders(names), names);
     }
 
     private void truncate(Statement.Truncate truncate) {
@@ -110,46 +125,64 @@ public final class Definitions {
         return names;
     }
 
-    private void addColumn(Statement.AddColumn add) {
-        String table = StatementContext.userTable(add.table());
-        Column column = column(add.column());
-        if (column.notNull() && column.defaultValue() == null) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    "a new NOT NULL column needs a DEFAULT, for the rows that exist");
-        }
-        if (add.ifTableExists() && context.confirmedCatalog().table(table).isEmpty()) {
-            context.session().notice("relation \"" + table + "\" does not exist, skipping");
+    /** The actions take effect together. If the table changes meanwhile, the statement starts over. */
+    private void alter(Statement.AlterTable alter) {
+        String name = StatementContext.userTable(alter.table());
+        Catalog catalog = context.confirmedCatalog();
+        if (alter.ifExists() && skipsMissing(catalog, name)) {
             return;
         }
-        context.awaitChange(controllers.addColumn(table, column), SqlState.DUPLICATE_COLUMN, add.ifNotExists());
+        Catalog.Table table = catalog.requireTable(name);
+        TableSchema schema = table.schema();
+        List<Integer> cascading = new ArrayList<>();
+        List<String> readers = new ArrayList<>();
+        for (Statement.Alteration alteration : alter.alterations()) {
+            if (alteration instanceof Statement.DropColumn drop && drop.cascade() && schema.hasColumn(drop.column())) {
+                cascading.add(schema.positionOf(drop.column()));
+                readers.addAll(catalog.views().readersOf(name, cascading.getLast()));
+            }
+            schema = new ColumnChanges(context).apply(schema, alteration);
+        }
+        context.awaitChange(controllers.alterTable(table, schema, cascading));
+        noteCascade(catalog.views().withReaders(readers), List.of());
     }
 
-    private Column column(Statement.ColumnDefinition definition) {
-        ColumnType type = Binder.columnType(definition.type());
-        Expression fallback = definition.defaultValue();
-        if (fallback == null) {
-            return new Column(definition.name(), type, definition.notNull(), null);
+    private void rename(Statement.Rename rename) {
+        String name = StatementContext.userTable(rename.relation());
+        Catalog catalog = context.confirmedCatalog();
+        if (rename.viewOnly() && catalog.table(name).isPresent()) {
+            throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view");
+        } else if (!rename.ifExists() || !skipsMissing(catalog, name)) {
+            context.awaitChange(controllers.rename(name, rename.newName()));
         }
-        if (!isConstant(fallback)) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    "the DEFAULT of column \"" + definition.name() + "\" must be a constant",
-                    "Give a value such as now() in each INSERT.");
-        }
-        BoundQuery value = context.bindValues(List.of(fallback), List.of(PgType.of(type)), Parameters.NONE);
-        return new Column(
-                definition.name(),
-                type,
-                definition.notNull(),
-                context.values(value).getFirst());
     }
 
-    /** Judged as written, since binding turns {@code now()} into a constant too. */
-    private static boolean isConstant(Expression expression) {
-        return switch (expression) {
-            case Expression.Literal _ -> true;
-            case Expression.Cast cast -> isConstant(cast.value());
-            case Expression.Operator operator -> operator.operands().stream().allMatch(Definitions::isConstant);
-            default -> false;
-        };
+    private void createView(Statement.CreateView create) {
+        var _ = StatementContext.userTable(create.view());
+        context.awaitChange(controllers.createView(ViewBinder.bind(create, context.namespace()), create.replace()));
+    }
+
+    private void dropViews(Statement.DropView drop) {
+        Catalog catalog = context.confirmedCatalog();
+        List<String> names = names(drop.views(), false).stream()
+                .filter(name -> !drop.ifExists() || !skipsMissing(catalog, name))
+                .toList();
+        context.awaitChange(controllers.dropViews(names, drop.cascade()));
+        noteCascade(catalog.views().withReaders(names), names);
+    }
+
+    private boolean skipsMissing(Catalog catalog, String name) {
+        boolean missing =
+                catalog.table(name).isEmpty() && catalog.views().named(name).isEmpty();
+        if (missing) {
+            context.session().notice("relation \"" + name + "\" does not exist, skipping");
+        }
+        return missing;
+    }
+
+    private void noteCascade(Set<String> dropped, List<String> named) {
+        dropped.stream()
+                .filter(view -> !named.contains(view))
+                .forEach(view -> context.session().notice("drop cascades to view " + view));
     }
 }

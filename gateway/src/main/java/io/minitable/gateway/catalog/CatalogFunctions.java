@@ -59,7 +59,8 @@ final class CatalogFunctions {
         define("obj_description shobj_description", "text", NO_TEXT, "oid", "oid name");
         define("col_description", "text", NO_TEXT, "oid int4");
         define("pg_get_serial_sequence", "text", NO_TEXT, "text text");
-        define("pg_get_viewdef pg_get_triggerdef pg_get_ruledef", "text", NO_TEXT, "oid", "oid bool");
+        define("pg_get_viewdef", "text", "(SELECT o.definition" + OBJECT + "0)", "regclass", "regclass bool");
+        define("pg_get_triggerdef pg_get_ruledef", "text", NO_TEXT, "oid", "oid bool");
         define(
                 "pg_get_partkeydef pg_get_statisticsobjdef_columns pg_get_function_result pg_get_function_arguments pg_tablespace_location",
                 "text",

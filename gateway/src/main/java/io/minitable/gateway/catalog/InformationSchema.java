@@ -51,7 +51,8 @@ final class InformationSchema {
                             view.listed().stream()
                                     .filter(each -> !each.isStored())
                                     .toList(),
-                            each -> row(view.session().database(), each.schema().sqlName(), each.name()))),
+                            each -> row(
+                                    view.session().database(), each.schema().sqlName(), each.name(), each.viewSql()))),
             table(
                     "columns",
                     """
@@ -104,7 +105,10 @@ final class InformationSchema {
             case INT2, INT4, INT8 -> Arrays.asList(type.lengthBytes() * Byte.SIZE, 2, 0);
             case FLOAT4 -> Arrays.asList(Float.PRECISION, 2, null);
             case FLOAT8 -> Arrays.asList(Double.PRECISION, 2, null);
-            case NUMERIC -> Arrays.asList(stored.precision(), 10, stored.scale());
+            case NUMERIC ->
+                column.stored() == null
+                        ? Arrays.asList(null, 10, null)
+                        : Arrays.asList(stored.precision(), 10, stored.scale());
             default -> Arrays.asList(null, null, null);
         };
         Integer timeDigits = switch (type) {

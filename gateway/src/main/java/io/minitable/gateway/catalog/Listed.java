@@ -3,24 +3,33 @@ package io.minitable.gateway.catalog;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.gateway.statement.TableOids;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.parse.Keywords;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TextValues;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A user's table or a system table, as the catalogs list it.
+ * A user's table or view, or a system table, as the catalogs list it.
  *
- * @param key the positions of the primary key's columns; none for a system table
+ * @param key the positions of the primary key's columns; none for a view or a system table
+ * @param viewSql the query of a user's view
  */
-record Listed(long oid, Schema schema, String name, List<Attribute> attributes, List<Integer> key) {
+record Listed(
+        long oid,
+        Schema schema,
+        String name,
+        List<Attribute> attributes,
+        List<Integer> key,
+        @Nullable String viewSql) {
     private static final long FIRST_SYSTEM_OID = 12_000;
 
     /**
@@ -45,6 +54,7 @@ record Listed(long oid, Schema schema, String name, List<Attribute> attributes, 
         List<Listed> all = new ArrayList<>();
         SystemTables.ALL.forEach(table -> all.add(of(FIRST_SYSTEM_OID + all.size(), table)));
         catalog.tables().forEach(table -> all.add(of(table)));
+        catalog.views().all().forEach(view -> all.add(of(view, catalog)));
         return all;
     }
 
@@ -59,38 +69,70 @@ record Listed(long oid, Schema schema, String name, List<Attribute> attributes, 
                 Schema.named(table.name().schema()).orElseThrow(),
                 table.name().name(),
                 attributes,
-                List.of());
+                List.of(),
+                null);
     }
 
     private static Listed of(Catalog.Table table) {
         List<Attribute> attributes = new ArrayList<>();
-        for (Column column : table.schema().columns()) {
+        List<Integer> live = table.schema().liveColumns();
+        for (int position : live) {
+            Column column = table.schema().columns().get(position);
             attributes.add(new Attribute(
-                    (short) (attributes.size() + 1),
+                    (short) (position + 1),
                     column.name(),
                     PgType.of(column.type()),
                     column.type(),
                     column.notNull(),
-                    defaultSql(column)));
+                    Defaults.sqlOf(column)));
         }
         return new Listed(
                 TableOids.of(table),
                 Schema.PUBLIC,
                 table.name(),
                 attributes,
-                table.schema().keyColumns());
+                table.schema().keyColumns().stream().map(live::indexOf).toList(),
+                null);
     }
 
-    private static @Nullable String defaultSql(Column column) {
-        Object value = column.defaultValue();
-        if (value == null || value instanceof Boolean) {
-            return Objects.toString(value, null);
+    private static Listed of(ViewDescriptor view, Catalog catalog) {
+        List<Attribute> attributes = new ArrayList<>();
+        for (ViewDescriptor.Column column : view.getColumnsList()) {
+            attributes.add(new Attribute(
+                    (short) (attributes.size() + 1),
+                    column.getName(),
+                    PgType.ofOid(column.getTypeOid()).orElseThrow(),
+                    null,
+                    false,
+                    null));
         }
-        PgType type = PgType.of(column.type());
-        String text = TextValues.format(type, value, ZoneOffset.UTC);
-        return value instanceof Number && text.matches("[0-9.]+")
-                ? text
-                : "'" + text.replace("'", "''") + "'::" + type.sqlName();
+        String renames = view.getSourcesList().stream()
+                .flatMap(source -> renames(source, catalog))
+                .distinct()
+                .map(rename -> "-- " + rename.replaceAll("\\R", " ") + "\n")
+                .collect(Collectors.joining());
+        return new Listed(
+                TableOids.of(view),
+                Schema.PUBLIC,
+                view.getName(),
+                attributes,
+                List.of(),
+                renames + view.getSql() + ";");
+    }
+
+    /** A view's text stays as it was written, so its reader is told which of its names have changed. */
+    private static Stream<String> renames(ViewDescriptor.Source source, Catalog catalog) {
+        Map<String, String> now = new LinkedHashMap<>();
+        now.put(source.getWrittenName().replaceFirst("^public[.]", ""), source.getName());
+        catalog.table(source.getName())
+                .ifPresent(table -> source.getReadColumnsList()
+                        .forEach(position -> now.put(
+                                source.getName() + "." + source.getColumns(position),
+                                source.getName() + "."
+                                        + table.schema().columns().get(position).name())));
+        return now.entrySet().stream()
+                .filter(name -> !name.getKey().equals(name.getValue()))
+                .map(name -> name.getKey() + " is now called " + name.getValue());
     }
 
     static String quote(String identifier) {

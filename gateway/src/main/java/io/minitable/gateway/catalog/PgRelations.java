@@ -71,7 +71,7 @@ final class PgRelations {
                             view.listed().stream()
                                     .filter(each -> !each.isStored())
                                     .toList(),
-                            each -> row(each.schema().sqlName(), each.name()))),
+                            each -> row(each.schema().sqlName(), each.name(), "minitable", each.viewSql()))),
             table(
                     "pg_indexes",
                     "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
@@ -172,7 +172,7 @@ final class PgRelations {
 
     private static void addObjects(Listed table, boolean visible, List<@Nullable Object[]> rows) {
         String prefix = visible ? "" : table.schema().sqlName() + ".";
-        rows.add(row(table.oid(), 0, prefix + Listed.quote(table.name()), visible));
+        rows.add(row(table.oid(), 0, prefix + Listed.quote(table.name()), visible, table.viewSql()));
         if (table.isStored()) {
             rows.add(
                     row(table.indexOid(), 0, prefix + Listed.quote(table.keyName()), visible, table.indexDefinition()));

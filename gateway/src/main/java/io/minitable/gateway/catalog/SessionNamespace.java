@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Transaction;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Routine;
@@ -46,6 +47,15 @@ public final class SessionNamespace implements Namespace {
             }
         }
         return Optional.empty();
+    }
+
+    @Override
+    public Optional<ViewDescriptor> view(Name name) {
+        return catalog.views()
+                .named(name.name())
+                .filter(_ -> view.schemasFor(name).stream()
+                        .takeWhile(schema -> !SystemTables.BY_NAME.containsKey(new Name(schema.sqlName(), name.name())))
+                        .anyMatch(Schema.PUBLIC::equals));
     }
 
     @Override

@@ -35,7 +35,13 @@ public final class CopyIn {
                     + " or another DELIMITER. 'minitable import' reads files as spreadsheets save them.";
     private static final int NO_FIELD = -1;
 
-    private record Line(long number, List<byte @Nullable []> fields, BitSet defaulted) {}
+    /** The row starts out as its defaults. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Line(
+            long number,
+            List<byte @Nullable []> fields,
+            BitSet defaulted,
+            @Nullable Object[] row) {}
 
     private record Encoded(long line, Write write) {}
 
@@ -45,10 +51,7 @@ public final class CopyIn {
     private final List<String> names;
     private final List<Integer> positions;
     private final List<PgType> types;
-    private final @Nullable Object[] defaults;
-
-    /** What a row may hold beyond its input. */
-    private final long defaultsBytes;
+    private final RowDefaults defaults;
 
     private CopyIn(Statement.Copy copy, StatementContext context) {
         context.session().requireMayChange(Privilege.WRITER, "COPY FROM");
@@ -59,14 +62,23 @@ public final class CopyIn {
                 context.newestCatalog().requireTable(StatementContext.userTable(requireNonNull(copy.table())));
         List<Column> columns = current.schema().columns();
         this.table = new Table.Stored(current.name(), current.id(), current.schema());
-        this.names =
-                copy.columns().isEmpty() ? columns.stream().map(Column::name).toList() : copy.columns();
+        this.names = copy.columns().isEmpty()
+                ? current.schema().liveColumns().stream()
+                        .map(columns::get)
+                        .map(Column::name)
+                        .toList()
+                : copy.columns();
         this.positions = names.stream().map(current.schema()::positionOf).toList();
         this.types = positions.stream()
                 .map(position -> PgType.of(columns.get(position).type()))
                 .toList();
-        this.defaults = columns.stream().map(Column::defaultValue).toArray();
-        this.defaultsBytes = InParallel.sizeBytes(defaults);
+        this.defaults = new RowDefaults(
+                context,
+                columns,
+                current.schema().liveColumns().stream()
+                        .filter(position ->
+                                !positions.contains(position) || copy.options().containsKey("default"))
+                        .toList());
         if (Set.copyOf(names).size() < names.size()) {
             throw SqlState.DUPLICATE_COLUMN.error("a column is specified more than once");
         }
@@ -95,7 +107,7 @@ public final class CopyIn {
         InParallel<Line, Encoded> converter =
                 new InParallel<>(line -> encode(line, formats, clock, rows), row -> add(row, rows));
         for (Line line = read(reader, converter, true); line != null; line = read(reader, converter, false)) {
-            converter.add(line, InParallel.sizeBytes(line.fields().toArray()) + defaultsBytes);
+            converter.add(line, InParallel.sizeBytes(line.fields().toArray()) + InParallel.sizeBytes(line.row()));
         }
         converter.finish();
     }
@@ -106,7 +118,7 @@ public final class CopyIn {
                 skipHeader(reader);
             }
             List<byte @Nullable []> fields = reader.next();
-            return fields == null ? null : new Line(reader.line(), fields, reader.defaulted());
+            return fields == null ? null : new Line(reader.line(), fields, reader.defaulted(), defaults.next());
         } catch (MinitableException bad) {
             // The first fault in the input is the one to report.
             earlier.finish();
@@ -118,11 +130,11 @@ public final class CopyIn {
         int field = NO_FIELD;
         try {
             requireAllFields(line.fields().size());
-            @Nullable Object[] row = defaults.clone();
+            @Nullable Object[] row = line.row();
             for (field = 0; field < names.size(); field++) {
                 int position = positions.get(field);
                 Object value = line.defaulted().get(field)
-                        ? defaults[position]
+                        ? row[position]
                         : formats.decode(field, types.get(field), line.fields().get(field), clock);
                 row[position] = table.schema().columns().get(position).coerce(value);
             }

@@ -23,6 +23,7 @@ public final class Catalog {
     private final CatalogState state;
     private final Map<Long, Table> byId = new LinkedHashMap<>();
     private final Map<String, Table> byName = new HashMap<>();
+    private final Views views;
 
     /** A table's descriptor, with its schema decoded. */
     public record Table(TableDescriptor descriptor, TableSchema schema) {
@@ -46,6 +47,7 @@ public final class Catalog {
 
     public Catalog(CatalogState state) {
         this.state = state;
+        this.views = new Views(state.getViewsList());
         for (TableDescriptor descriptor : state.getTablesList()) {
             Table table = Table.of(descriptor);
             byId.put(table.id(), table);
@@ -73,7 +75,14 @@ public final class Catalog {
         return Optional.ofNullable(byName.get(name));
     }
 
+    public Views views() {
+        return views;
+    }
+
     public Table requireTable(String name) {
+        if (views.named(name).isPresent()) {
+            throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a table", "It is a view.");
+        }
         return table(name)
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("relation \"" + name + "\" does not exist"));
     }

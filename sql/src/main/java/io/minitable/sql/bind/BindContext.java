@@ -12,6 +12,7 @@ import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
+import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class BindContext implements Typing.Session {
     private final Variables variables = new Variables();
     private final Typing typing = new Typing(this);
     private final Budget budget = new Budget();
+    private final Relations relations = new Relations(this);
     private final Map<Variable, List<Variable>> primaryKeys = new HashMap<>();
     private int volatileCalls;
 
@@ -49,6 +51,10 @@ final class BindContext implements Typing.Session {
 
     Typing typing() {
         return typing;
+    }
+
+    Relations relations() {
+        return relations;
     }
 
     Budget budget() {
@@ -94,6 +100,11 @@ final class BindContext implements Typing.Session {
     @Override
     public ZoneId timeZone() {
         return namespace.timeZone();
+    }
+
+    @Override
+    public Clock literalClock() {
+        return relations.viewClock().orElseGet(this::sessionClock);
     }
 
     @Override

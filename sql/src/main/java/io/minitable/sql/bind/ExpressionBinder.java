@@ -127,6 +127,7 @@ final class ExpressionBinder {
         if (item.value() instanceof Star star) {
             List<Named> columns = scope.expandStar(star.table());
             context.budget().spend(columns.size());
+            columns.forEach(column -> context.relations().noteRead(column.value()));
             return columns;
         }
         Scalar value = bind(item.value());
@@ -172,7 +173,7 @@ final class ExpressionBinder {
                 scope.arguments() == null
                         ? context.parameter(parameter.number())
                         : scope.arguments().get(parameter.number() - 1);
-            case ColumnName name -> scope.resolve(name.parts());
+            case ColumnName name -> context.relations().noteRead(scope.resolve(name.parts()));
             case Operator operator -> operator(operator);
             case Call call -> new CallBinder(context, this, windows).bind(call);
             case Cast cast -> cast(cast);

@@ -21,7 +21,7 @@ final class Failures {
     }
 
     static MinitableException wrongKind(String message) {
-        return new SqlState("42809").error(message);
+        return SqlState.WRONG_OBJECT_TYPE.error(message);
     }
 
     static MinitableException ambiguous(String name) {

@@ -20,7 +20,6 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
@@ -92,16 +91,12 @@ final class FromBinder {
     private Output table(TableName item) {
         Name name = item.name();
         CommonTableUse common = name.schema() == null ? outer.commonTables().get(name.name()) : null;
-        Table table = common == null ? context.namespace().table(name).orElse(null) : null;
-        if (item.samplePercent() != null && (common != null || table instanceof Table.Virtual)) {
+        if (common == null) {
+            return context.relations().open(name, item.samplePercent() == null ? null : percent(item.samplePercent()));
+        } else if (item.samplePercent() != null) {
             throw Errors.unsupported("TABLESAMPLE of anything but a table");
-        } else if (common != null) {
-            return common.use();
-        } else if (table != null) {
-            context.budget().spend(table.columns().size());
-            return Output.of(context.scan(table, item.samplePercent() == null ? null : percent(item.samplePercent())));
         }
-        throw Failures.noTable(name);
+        return common.use();
     }
 
     private BigDecimal percent(Expression argument) {
@@ -207,6 +202,7 @@ final class FromBinder {
         for (String name : shared) {
             List<Scalar> pair = Stream.of(left, right)
                     .map(side -> Scope.find(side.output.columns(), name).orElseThrow(() -> Failures.noColumn(name)))
+                    .map(context.relations()::noteRead)
                     .toList();
             conditions.add(Comparisons.compare(context.typing(), "=", pair));
             columns.add(new Named(name, merged(join.kind(), context.typing().unify("JOIN/USING", pair))));

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Table;
 import java.time.Instant;
@@ -10,6 +11,11 @@ import java.util.Optional;
 /** What names mean in one session, at one moment. */
 public interface Namespace {
     Optional<Table> table(Name name);
+
+    /** The view that the name means, if it means one. */
+    default Optional<ViewDescriptor> view(Name name) {
+        return Optional.empty();
+    }
 
     /** The overloads of a function that is not built in; asked only if no built-in one has the name. */
     List<Routine> routines(Name name);

@@ -6,6 +6,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -28,12 +29,16 @@ record Output(Relation relation, List<Named> columns) {
 
     static Output of(Relation relation) {
         List<Variable> variables = relation.columns();
-        boolean stored = relation instanceof Relation.Scan scan && scan.table() instanceof Table.Stored;
-        return new Output(
-                relation,
-                variables.stream()
-                        .map(each -> new Named(each.name(), each, stored && each.equals(variables.getLast())))
-                        .toList());
+        List<Named> columns = new ArrayList<>();
+        if (relation instanceof Relation.Scan scan && scan.table() instanceof Table.Stored table) {
+            table.schema().liveColumns().stream()
+                    .map(variables::get)
+                    .forEach(each -> columns.add(new Named(each.name(), each)));
+            columns.add(new Named(variables.getLast().name(), variables.getLast(), true));
+        } else {
+            variables.forEach(each -> columns.add(new Named(each.name(), each)));
+        }
+        return new Output(relation, columns);
     }
 
     List<Scalar> values() {

@@ -17,11 +17,11 @@ import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,10 +41,14 @@ final class WriteBinder {
     private final List<Column> columns;
     private final Relation.Scan target;
     private final String alias;
+    private final Map<Integer, Scalar> defaults = new HashMap<>();
 
     WriteBinder(BindContext context, Statement.Write write) {
         this.context = context;
         this.write = write;
+        if (context.namespace().view(write.table()).isPresent()) {
+            throw Errors.unsupported("writing through the view \"" + write.table() + "\"", "Write to its table.");
+        }
         this.table = Optional.of(
                         context.namespace().table(write.table()).orElseThrow(() -> Failures.noTable(write.table())))
                 .filter(Table.Stored.class::isInstance)
@@ -78,12 +82,10 @@ final class WriteBinder {
     private List<Integer> positions(List<String> names) {
         Set<Integer> positions = new LinkedHashSet<>();
         for (String name : names) {
-            int position = IntStream.range(0, columns.size())
-                    .filter(index -> columns.get(index).name().equals(name))
-                    .findFirst()
-                    .orElseThrow(() -> name.equals(TableSchema.COMMIT_TIMESTAMP)
-                            ? Errors.unsupported("assigning to " + name)
-                            : Failures.noColumn(name));
+            if (name.equals(TableSchema.COMMIT_TIMESTAMP)) {
+                throw Errors.unsupported("assigning to " + name);
+            }
+            int position = table.schema().positionOf(name);
             if (!positions.add(position)) {
                 throw SqlState.DUPLICATE_COLUMN.error("column \"" + name + "\" specified more than once");
             }
@@ -119,7 +121,7 @@ final class WriteBinder {
 
     private List<Integer> targets(Statement.Insert insert, int width) {
         List<Integer> positions = insert.columns().isEmpty()
-                ? IntStream.range(0, Math.min(width, columns.size())).boxed().toList()
+                ? table.schema().liveColumns().stream().limit(width).toList()
                 : positions(insert.columns());
         if (positions.size() != width) {
             throw Errors.syntax(
@@ -138,25 +140,29 @@ final class WriteBinder {
 
     private List<Scalar> wholeRow(List<Integer> positions, IntFunction<Scalar> given) {
         context.budget().spend(columns.size() - positions.size());
-        Scalar[] row = columns.stream().map(WriteBinder::defaultOf).toArray(Scalar[]::new);
+        Scalar[] row = new Scalar[columns.size()];
         for (int index = 0; index < positions.size(); index++) {
             row[positions.get(index)] = given.apply(index);
         }
+        Arrays.setAll(row, position -> row[position] == null ? defaultOf(position) : row[position]);
         return List.of(row);
     }
 
-    private static Scalar defaultOf(Column column) {
-        return new Constant(column.defaultValue(), SqlType.of(column.type()));
+    private Scalar defaultOf(int position) {
+        return defaults.computeIfAbsent(position, _ -> Defaults.bind(context, columns.get(position)));
     }
 
     private Scalar value(int position, Expression written, ExpressionBinder expressions) {
         return written instanceof Expression.Default
-                ? defaultOf(columns.get(position))
+                ? defaultOf(position)
                 : assigned(position, expressions.plain("a write", written));
     }
 
     private Scalar assigned(int position, Scalar value) {
-        Column column = columns.get(position);
+        return assigned(context, columns.get(position), value);
+    }
+
+    static Scalar assigned(BindContext context, Column column, Scalar value) {
         SqlType type = SqlType.of(column.type());
         Scalar converted =
                 context.typing().require("the value of column \"" + column.name() + "\"", value, type.kind());
@@ -171,7 +177,8 @@ final class WriteBinder {
                     "there is no unique or exclusion constraint matching the ON CONFLICT specification");
         }
         List<Variable> excluded = proposedRow();
-        List<Named> proposed = excluded.stream()
+        List<Named> proposed = table.schema().liveColumns().stream()
+                .map(excluded::get)
                 .map(variable -> new Named(variable.name(), variable))
                 .toList();
         List<Named> existing = Output.of(target).columns();

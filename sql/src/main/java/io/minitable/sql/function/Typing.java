@@ -15,6 +15,7 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
+import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
@@ -35,6 +36,15 @@ public final class Typing {
 
         default Instant statementStart() {
             return now();
+        }
+
+        default Clock sessionClock() {
+            return ((InstantSource) this::now).withZone(timeZone());
+        }
+
+        /** The zone and the moment that give a quoted literal its value. */
+        default Clock literalClock() {
+            return sessionClock();
         }
 
         /** Notes the type that a parameter was found to have. */
@@ -217,7 +227,11 @@ public final class Typing {
             return new Scalar.Cast(resolved(value), type);
         }
         Optional<Constant> folded = value instanceof Constant constant
-                ? Folding.cast(constant, type, keepDigits, ((InstantSource) session::now).withZone(zone()))
+                ? Folding.cast(
+                        constant,
+                        type,
+                        keepDigits,
+                        from == PgType.UNKNOWN ? session.literalClock() : session.sessionClock())
                 : Optional.empty();
         return folded.isPresent() ? folded.get() : computed(value, type);
     }

@@ -5,18 +5,26 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.parse.ExpressionParser.Level;
 import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
-import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement.AddColumn;
 import io.minitable.sql.syntax.Statement.AlterRole;
+import io.minitable.sql.syntax.Statement.AlterTable;
+import io.minitable.sql.syntax.Statement.Alteration;
 import io.minitable.sql.syntax.Statement.ColumnDefinition;
 import io.minitable.sql.syntax.Statement.CreateRole;
 import io.minitable.sql.syntax.Statement.CreateTable;
+import io.minitable.sql.syntax.Statement.CreateView;
 import io.minitable.sql.syntax.Statement.Definition;
+import io.minitable.sql.syntax.Statement.DropColumn;
+import io.minitable.sql.syntax.Statement.DropNotNull;
 import io.minitable.sql.syntax.Statement.DropRole;
 import io.minitable.sql.syntax.Statement.DropTable;
+import io.minitable.sql.syntax.Statement.DropView;
 import io.minitable.sql.syntax.Statement.GrantRole;
+import io.minitable.sql.syntax.Statement.Rename;
+import io.minitable.sql.syntax.Statement.RenameColumn;
 import io.minitable.sql.syntax.Statement.RoleOptions;
+import io.minitable.sql.syntax.Statement.SetDefault;
 import io.minitable.sql.syntax.Statement.TableOption;
 import io.minitable.sql.syntax.Statement.Truncate;
 import io.minitable.sql.syntax.TypeName;
@@ -24,19 +32,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Parses the statements that define tables and roles, after their first word. */
+/** Parses the statements that define tables, views and roles, after their first word. */
 final class DefinitionParser {
     private final Tokens tokens;
-    private final ExpressionParser expressions;
+    private final QueryParser queries;
 
-    DefinitionParser(Tokens tokens, ExpressionParser expressions) {
+    DefinitionParser(Tokens tokens, QueryParser queries) {
         this.tokens = tokens;
-        this.expressions = expressions;
+        this.queries = queries;
     }
 
     Definition create() {
         if (tokens.accept("table")) {
             return createTable();
+        }
+        boolean replace = tokens.accept("or", "replace");
+        if (tokens.accept("view")) {
+            return createView(replace);
+        } else if (replace) {
+            throw unsupported("CREATE OR REPLACE");
         }
         expectRole("CREATE");
         return new CreateRole(tokens.identifier(), roleOptions());
@@ -45,7 +59,10 @@ final class DefinitionParser {
     Definition drop() {
         if (tokens.accept("table")) {
             boolean ifExists = tokens.accept("if", "exists");
-            return new DropTable(tables(), ifExists);
+            return new DropTable(tokens.list(tokens::name), ifExists, cascade());
+        } else if (tokens.accept("view")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            return new DropView(tokens.list(tokens::name), ifExists, cascade());
         }
         expectRole("DROP");
         boolean ifExists = tokens.accept("if", "exists");
@@ -55,18 +72,50 @@ final class DefinitionParser {
     Definition truncate() {
         tokens.accept("table");
         tokens.accept("only");
-        return new Truncate(tables());
+        List<Name> tables = tokens.list(tokens::name);
+        // There are no sequences or foreign keys, so the trailing options change nothing.
+        if (tokens.acceptAny("restart", "continue")) {
+            tokens.expect("identity");
+        }
+        tokens.acceptAny("cascade", "restrict");
+        return new Truncate(tables);
     }
 
     Definition alter() {
-        if (!tokens.accept("table")) {
+        boolean view = tokens.accept("view");
+        if (!view && !tokens.accept("table")) {
             expectRole("ALTER");
             return new AlterRole(tokens.identifier(), roleOptions());
         }
-        boolean ifTableExists = tokens.accept("if", "exists");
+        boolean ifExists = tokens.accept("if", "exists");
         tokens.accept("only");
         Name table = tokens.name();
-        if (!tokens.accept("add")) {
+        if (tokens.accept("rename", "to")) {
+            return new Rename(table, ifExists, tokens.identifier(), view);
+        } else if (view) {
+            throw Errors.unsupported(
+                    "ALTER VIEW other than RENAME TO", "Use CREATE OR REPLACE VIEW, or drop it and create it again.");
+        } else if (!tokens.accept("rename")) {
+            return new AlterTable(table, ifExists, tokens.list(this::alteration));
+        }
+        tokens.refuse("ALTER TABLE RENAME", "constraint");
+        tokens.accept("column");
+        String column = tokens.identifier();
+        tokens.expect("to");
+        return new AlterTable(table, ifExists, List.of(new RenameColumn(column, tokens.identifier())));
+    }
+
+    private Alteration alteration() {
+        if (tokens.accept("drop")) {
+            tokens.refuse("ALTER TABLE DROP", "constraint");
+            tokens.accept("column");
+            boolean ifExists = tokens.accept("if", "exists");
+            return new DropColumn(tokens.identifier(), ifExists, cascade());
+        } else if (tokens.accept("alter")) {
+            tokens.refuse("ALTER TABLE ALTER", "constraint");
+            tokens.accept("column");
+            return alterColumn(tokens.identifier());
+        } else if (!tokens.accept("add")) {
             throw unsupported("ALTER TABLE");
         }
         tokens.refuse("ALTER TABLE ADD", "constraint", "primary", "unique", "check", "foreign");
@@ -76,10 +125,31 @@ final class DefinitionParser {
         ColumnDefinition column = column(key);
         if (!key.isEmpty()) {
             throw multipleKeys();
-        } else if (tokens.at(",")) {
-            throw Errors.unsupported("more than one action in ALTER TABLE");
         }
-        return new AddColumn(table, ifTableExists, column, ifNotExists);
+        return new AddColumn(column, ifNotExists);
+    }
+
+    private Alteration alterColumn(String column) {
+        if (tokens.accept("set", "default")) {
+            return new SetDefault(column, tokens.textOf(queries.expressions()::expression));
+        } else if (tokens.accept("drop", "default")) {
+            return new SetDefault(column, "NULL");
+        } else if (tokens.accept("drop", "not", "null")) {
+            return new DropNotNull(column);
+        }
+        throw Errors.unsupported(
+                "ALTER COLUMN other than SET DEFAULT, DROP DEFAULT and DROP NOT NULL",
+                "Add a new column, fill it with UPDATE, drop the old one, and rename the new one.");
+    }
+
+    private Definition createView(boolean replace) {
+        Name view = tokens.name();
+        List<String> columns = tokens.optionalColumnList();
+        tokens.refuse("CREATE VIEW", "with");
+        tokens.expect("as");
+        String sql = tokens.textOf(queries::query);
+        tokens.refuse("CREATE VIEW", "with");
+        return new CreateView(view, replace, columns, sql);
     }
 
     Definition grant(boolean revoke) {
@@ -90,14 +160,8 @@ final class DefinitionParser {
         return new GrantRole(role, tokens.identifier(), revoke);
     }
 
-    /** Nothing depends on a table and there are no sequences, so the trailing options change nothing. */
-    private List<Name> tables() {
-        List<Name> tables = tokens.list(tokens::name);
-        if (tokens.acceptAny("restart", "continue")) {
-            tokens.expect("identity");
-        }
-        tokens.acceptAny("cascade", "restrict");
-        return tables;
+    private boolean cascade() {
+        return !tokens.accept("restrict") && tokens.accept("cascade");
     }
 
     private void expectRole(String verb) {
@@ -142,7 +206,7 @@ final class DefinitionParser {
         String name = tokens.identifier();
         TypeName type = TypeParser.parse(tokens);
         boolean notNull = false;
-        Expression defaultValue = null;
+        String defaultSql = null;
         while (true) {
             skipConstraintName();
             tokens.refuse("a column with", "unique", "check", "references", "generated", "collate");
@@ -151,9 +215,9 @@ final class DefinitionParser {
             } else if (tokens.accept("not", "null")) {
                 notNull = true;
             } else if (tokens.accept("default")) {
-                defaultValue = expressions.above(Level.PATTERN);
+                defaultSql = tokens.textOf(() -> queries.expressions().above(Level.PATTERN));
             } else if (!tokens.accept("null")) {
-                return new ColumnDefinition(name, type, notNull, defaultValue);
+                return new ColumnDefinition(name, type, notNull, defaultSql);
             }
         }
     }

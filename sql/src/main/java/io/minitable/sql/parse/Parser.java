@@ -65,7 +65,7 @@ public final class Parser {
         tokens = new Tokens(text);
         queries = new QueryParser(tokens);
         writes = new WriteParser(tokens, queries);
-        definitions = new DefinitionParser(tokens, queries.expressions());
+        definitions = new DefinitionParser(tokens, queries);
         controls = new ControlParser(tokens, queries);
     }
 

@@ -19,6 +19,7 @@ final class Tokens {
     private final Lexer lexer;
     private final List<Token> ahead = new ArrayList<>();
     private final Nesting nesting = new Nesting();
+    private int takenUntil;
 
     Tokens(String text) {
         this.text = text;
@@ -40,6 +41,7 @@ final class Tokens {
         if (at(Kind.END)) {
             throw unexpected();
         }
+        takenUntil = peek().end();
         return ahead.removeFirst();
     }
 
@@ -73,6 +75,7 @@ final class Tokens {
     boolean accept(String... sequence) {
         boolean found = at(sequence);
         if (found) {
+            takenUntil = peek(sequence.length - 1).end();
             ahead.subList(0, sequence.length).clear();
         }
         return found;
@@ -187,6 +190,13 @@ final class Tokens {
 
     List<String> optionalColumnList() {
         return at("(") ? parenthesizedList(this::identifier) : List.of();
+    }
+
+    /** The text that a rule takes, as it was written. */
+    String textOf(Supplier<?> rule) {
+        int start = peek().start();
+        var _ = rule.get();
+        return text.substring(start, takenUntil);
     }
 
     <T> T nested(Supplier<T> step) {

@@ -71,14 +71,14 @@ public sealed interface Statement
 
     record Explain(Statement statement, Map<String, List<String>> options) implements Statement {}
 
-    /** A change to tables or roles. */
+    /** A change to tables, views or roles. */
     sealed interface Definition extends Statement {}
 
     record ColumnDefinition(
             String name,
             TypeName type,
             boolean notNull,
-            @Nullable Expression defaultValue) {}
+            @Nullable String defaultSql) {}
 
     /** The key is empty if none was declared, in a column or for the table. */
     record CreateTable(
@@ -92,12 +92,33 @@ public sealed interface Statement
     /** One entry of {@code WITH (name = value)}. */
     record TableOption(String name, String value) {}
 
-    record DropTable(List<Name> tables, boolean ifExists) implements Definition {}
+    record DropTable(List<Name> tables, boolean ifExists, boolean cascade) implements Definition {}
 
     record Truncate(List<Name> tables) implements Definition {}
 
-    record AddColumn(Name table, boolean ifTableExists, ColumnDefinition column, boolean ifNotExists)
-            implements Definition {}
+    record AlterTable(Name table, boolean ifExists, List<Alteration> alterations) implements Definition {}
+
+    /** One action of {@code ALTER TABLE}. */
+    sealed interface Alteration {}
+
+    record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
+
+    record DropColumn(String column, boolean ifExists, boolean cascade) implements Alteration {}
+
+    record RenameColumn(String column, String newName) implements Alteration {}
+
+    /** {@code DROP DEFAULT} sets it to {@code NULL}. */
+    record SetDefault(String column, String sql) implements Alteration {}
+
+    record DropNotNull(String column) implements Alteration {}
+
+    /** {@code ALTER TABLE} renames a table or a view, and {@code ALTER VIEW} only a view. */
+    record Rename(Name relation, boolean ifExists, String newName, boolean viewOnly) implements Definition {}
+
+    /** {@code columns} are the names given to the query's first columns. */
+    record CreateView(Name view, boolean replace, List<String> columns, String sql) implements Definition {}
+
+    record DropView(List<Name> views, boolean ifExists, boolean cascade) implements Definition {}
 
     /** {@code flags} are the bare words, such as {@code login}; {@code memberOf} is {@code IN ROLE}. */
     record RoleOptions(@Nullable String password, List<String> flags, List<String> memberOf) {}

@@ -1,0 +1,123 @@
+package io.minitable.control.state;
+
+import io.minitable.core.Column;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.AddColumn;
+import io.minitable.protocol.AlterTable;
+import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.Rename;
+import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Views;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Renames tables and changes their columns. No row changes: a column keeps its position, its type and what its absent cells mean. */
+final class Alterations {
+    private final CatalogStore store;
+    private final TabletDirectory directory;
+    private final ViewChanges views;
+
+    Alterations(CatalogStore store, TabletDirectory directory, ViewChanges views) {
+        this.store = store;
+        this.directory = directory;
+        this.views = views;
+    }
+
+    void rename(Rename request) {
+        TableDescriptor table = store.catalog().views().named(request.getName()).isPresent()
+                ? null
+                : store.catalog().requireTable(request.getName()).descriptor();
+        store.requireFreeName(request.getNewName());
+        if (table != null) {
+            directory.rename(table.getId(), request.getNewName());
+            put(table.toBuilder().setName(request.getNewName()));
+        }
+        views.rename(request.getName(), request.getNewName());
+    }
+
+    void addColumn(AddColumn request) {
+        Catalog.Table table = store.catalog().requireTable(request.getTable());
+        store.requireRoomFor(request);
+        alter(table, table.schema().withColumn(Messages.column(request.getColumn())), List.of());
+    }
+
+    void alter(AlterTable request) {
+        Catalog.Table table = store.catalog().requireTable(request.getTable());
+        if (!Messages.of(table.schema()).equals(request.getBefore())) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "\"" + table.name() + "\" was altered meanwhile", "Run the statement again.");
+        }
+        if (request.getAfter().getSerializedSize() > request.getBefore().getSerializedSize()) {
+            store.requireRoomFor(request.getAfter());
+        }
+        alter(table, Messages.schema(request.getAfter()), request.getCascadingColumnsList());
+    }
+
+    private void alter(Catalog.Table table, TableSchema after, List<Integer> cascading) {
+        SchemaDescriptor before = table.descriptor().getSchema();
+        SchemaDescriptor.Builder schema = Messages.of(after).toBuilder();
+        if (schema.getColumnsCount() < before.getColumnsCount()
+                || !after.keyColumns().equals(before.getKeyColumnsList())) {
+            throw unreadable();
+        }
+        List<String> lostViews = new ArrayList<>();
+        for (int position = 0; position < before.getColumnsCount(); position++) {
+            ColumnDescriptor old = before.getColumns(position);
+            ColumnDescriptor.Builder column = schema.getColumnsBuilder(position);
+            column.setFirstName(column.getName().equals(old.getName()) ? old.getFirstName() : firstName(old));
+            if (!isSameColumn(old, column.build())
+                    || (old.getDropped() && !column.getDropped())
+                    || (column.getNotNull() && !old.getNotNull())) {
+                throw unreadable();
+            }
+            if (column.getDropped() && !old.getDropped()) {
+                List<String> readers = store.catalog().views().readersOf(table.name(), position);
+                if (!cascading.contains(position)) {
+                    Views.requireUnread("column " + old.getName() + " of table " + table.name(), readers);
+                }
+                lostViews.addAll(readers);
+            }
+        }
+        for (Column added : after.columns().subList(before.getColumnsCount(), schema.getColumnsCount())) {
+            if (added.notNull() && added.defaultValue() == null) {
+                throw SqlState.NOT_NULL_VIOLATION.error(
+                        "column \"" + added.name() + "\" of relation \"" + table.name()
+                                + "\" would contain null values",
+                        "Give the column a DEFAULT, or allow NULL.");
+            }
+        }
+        views.dropWithReaders(lostViews);
+        put(table.descriptor().toBuilder().setSchema(schema));
+    }
+
+    private static RuntimeException unreadable() {
+        return SqlState.FEATURE_NOT_SUPPORTED.error("the change would alter the meaning of stored rows");
+    }
+
+    private void put(TableDescriptor.Builder table) {
+        store.put(table.setAlteredVersion(store.nextVersion()).build());
+    }
+
+    /** Whether one could have become the other, by being renamed, dropped or given another default. */
+    static boolean isSameColumn(ColumnDescriptor one, ColumnDescriptor other) {
+        return asMade(one).equals(asMade(other));
+    }
+
+    private static ColumnDescriptor asMade(ColumnDescriptor column) {
+        return column.toBuilder()
+                .setName(firstName(column))
+                .clearFirstName()
+                .clearDefaultSql()
+                .clearDropped()
+                .clearNotNull()
+                .build();
+    }
+
+    static String firstName(ColumnDescriptor column) {
+        return column.getFirstName().isEmpty() ? column.getName() : column.getFirstName();
+    }
+}

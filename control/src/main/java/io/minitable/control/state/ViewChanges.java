@@ -1,0 +1,125 @@
+package io.minitable.control.state;
+
+import io.minitable.core.SqlState;
+import io.minitable.protocol.CreateView;
+import io.minitable.protocol.DropViews;
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Views;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Makes, renames and drops views. Each view's sources exist, and no view reads itself. */
+final class ViewChanges {
+    private final CatalogStore store;
+
+    ViewChanges(CatalogStore store) {
+        this.store = store;
+    }
+
+    private Views views() {
+        return store.catalog().views();
+    }
+
+    void create(CreateView request) {
+        ViewDescriptor view = request.getView();
+        Optional<ViewDescriptor> old = request.getReplace() ? existing(view.getName()) : Optional.empty();
+        if (old.isEmpty()) {
+            store.requireFreeName(view.getName());
+        }
+        old.ifPresent(replaced -> requireSameColumns(replaced, view));
+        Set<String> above = views().withReaders(List.of(view.getName()));
+        for (ViewDescriptor.Source source : view.getSourcesList()) {
+            requireUnchanged(source);
+            if (above.contains(source.getName())) {
+                throw new SqlState("42P17").error("view \"" + view.getName() + "\" would read itself");
+            }
+        }
+        store.requireRoomFor(view);
+        List<ViewDescriptor> all = new ArrayList<>(views().all());
+        old.ifPresent(all::remove);
+        all.add(view.toBuilder()
+                .setOrdinal(old.map(ViewDescriptor::getOrdinal).orElseGet(store::nextOrdinal))
+                .build());
+        store.setViews(all);
+    }
+
+    private Optional<ViewDescriptor> existing(String name) {
+        if (store.catalog().table(name).isPresent()) {
+            throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view", "It is a table.");
+        }
+        return views().named(name);
+    }
+
+    /** Other views know its columns by position. */
+    private static void requireSameColumns(ViewDescriptor old, ViewDescriptor replacement) {
+        if (replacement.getColumnsCount() < old.getColumnsCount()) {
+            throw SqlState.INVALID_TABLE_DEFINITION.error("cannot drop columns from view");
+        }
+        for (int position = 0; position < old.getColumnsCount(); position++) {
+            if (!old.getColumns(position).equals(replacement.getColumns(position))) {
+                throw SqlState.INVALID_TABLE_DEFINITION.error(
+                        "cannot change the name or data type of view column \""
+                                + old.getColumns(position).getName() + "\"",
+                        "Drop the view, and create it again.");
+            }
+        }
+    }
+
+    private void requireUnchanged(ViewDescriptor.Source source) {
+        Catalog catalog = store.catalog();
+        List<String> columns = views().named(source.getName())
+                .map(view -> view.getColumnsList().stream()
+                        .map(ViewDescriptor.Column::getName)
+                        .toList())
+                .orElseGet(() -> catalog.requireTable(source.getName()).schema().columns().stream()
+                        .map(column -> column.dropped() ? "" : column.name())
+                        .toList());
+        if (!columns.equals(source.getColumnsList())) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "\"" + source.getName() + "\" was altered meanwhile", "Run the statement again.");
+        }
+    }
+
+    void drop(DropViews request) {
+        List<String> names = request.getNamesList();
+        for (String name : names) {
+            if (existing(name).isEmpty()) {
+                throw SqlState.UNDEFINED_TABLE.error("view \"" + name + "\" does not exist");
+            }
+            if (!request.getCascade()) {
+                Views.requireUnread(
+                        "view " + name,
+                        views().readersOf(name).stream()
+                                .filter(reader -> !names.contains(reader))
+                                .toList());
+            }
+        }
+        dropWithReaders(names);
+    }
+
+    /** Drops those of the names that are views, and every view over any of them. */
+    void dropWithReaders(Collection<String> names) {
+        Set<String> dropped = views().withReaders(names);
+        store.setViews(views().all().stream()
+                .filter(view -> !dropped.contains(view.getName()))
+                .toList());
+    }
+
+    /** Renames the view, if it is one, and has the views over the table or view follow it. */
+    void rename(String name, String newName) {
+        List<ViewDescriptor> renamed = new ArrayList<>();
+        for (ViewDescriptor view : views().all()) {
+            ViewDescriptor.Builder next =
+                    view.toBuilder().setName(view.getName().equals(name) ? newName : view.getName());
+            next.getSourcesBuilderList().stream()
+                    .filter(source -> source.getName().equals(name))
+                    .forEach(source -> source.setName(newName));
+            renamed.add(next.build());
+        }
+        store.setViews(renamed);
+    }
+}

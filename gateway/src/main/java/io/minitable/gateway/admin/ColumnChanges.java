@@ -1,0 +1,124 @@
+package io.minitable.gateway.admin;
+
+import io.minitable.core.Column;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.Defaults;
+import io.minitable.sql.parse.Parser;
+import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Expression;
+import io.minitable.sql.syntax.Statement;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Works out the columns that CREATE TABLE and ALTER TABLE ask for. */
+final class ColumnChanges {
+    private final StatementContext context;
+
+    ColumnChanges(StatementContext context) {
+        this.context = context;
+    }
+
+    /** A column of a new table. */
+    Column column(Statement.ColumnDefinition definition) {
+        Column column = new Column(definition.name(), Binder.columnType(definition.type()), definition.notNull(), null);
+        String sql = definition.defaultSql();
+        if (sql == null) {
+            return column;
+        }
+        Column written = withDefault(column, sql);
+        return isConstant(Parser.parseExpression(sql))
+                ? new Column(column.name(), column.type(), column.notNull(), defaultNow(written))
+                : written;
+    }
+
+    TableSchema apply(TableSchema schema, Statement.Alteration alteration) {
+        return switch (alteration) {
+            case Statement.AddColumn add ->
+                add.ifNotExists() && schema.hasColumn(add.column().name())
+                        ? skip(schema, add.column().name(), "already exists")
+                        : schema.withColumn(added(add.column()));
+            case Statement.DropColumn drop ->
+                drop.ifExists() && !schema.hasColumn(drop.column())
+                        ? skip(schema, drop.column(), "does not exist")
+                        : dropped(schema, schema.positionOf(drop.column()));
+            case Statement.RenameColumn rename -> {
+                if (schema.hasColumn(rename.column()) && schema.hasColumn(rename.newName())) {
+                    throw SqlState.DUPLICATE_COLUMN.error("column \"" + rename.newName() + "\" already exists");
+                }
+                yield changed(schema, rename.column(), column -> column.withName(rename.newName()));
+            }
+            case Statement.SetDefault set -> changed(schema, set.column(), column -> withDefault(column, set.sql()));
+            case Statement.DropNotNull(String name) -> {
+                if (schema.keyColumns().contains(schema.positionOf(name))) {
+                    throw SqlState.INVALID_TABLE_DEFINITION.error("column \"" + name + "\" is in a primary key");
+                }
+                yield changed(schema, name, column -> column.withNotNull(false));
+            }
+        };
+    }
+
+    private TableSchema skip(TableSchema schema, String column, String reason) {
+        context.session().notice("column \"" + column + "\" " + reason + ", skipping");
+        return schema;
+    }
+
+    private static TableSchema changed(TableSchema schema, String name, UnaryOperator<Column> change) {
+        int position = schema.positionOf(name);
+        return schema.withColumn(position, change.apply(schema.columns().get(position)));
+    }
+
+    private static TableSchema dropped(TableSchema schema, int position) {
+        Column column = schema.columns().get(position);
+        if (schema.keyColumns().contains(position)) {
+            throw Errors.unsupported(
+                    "dropping the primary key column \"" + column.name() + "\"",
+                    "Rows are placed and sampled by their key.");
+        }
+        return schema.withColumn(position, column.asDropped(position));
+    }
+
+    /** The rows that exist take the value that the default has now. */
+    private Column added(Statement.ColumnDefinition definition) {
+        Column column = column(definition);
+        if (Defaults.isVolatile(column, context.namespace())) {
+            throw Errors.unsupported(
+                    "a new column whose DEFAULT differs from row to row",
+                    "Add it without one, then SET DEFAULT, and fill the old rows with UPDATE.");
+        }
+        Object value = defaultNow(column);
+        if (column.notNull() && value == null) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "a new NOT NULL column needs a DEFAULT, for the rows that exist");
+        }
+        return new Column(column.name(), column.type(), column.notNull(), value, column.defaultSql(), false);
+    }
+
+    /** A constant is computed here, so that it means the same in every time zone. */
+    private Column withDefault(Column column, String sql) {
+        Column written = column.withDefaultSql(sql);
+        var _ = Defaults.isVolatile(written, context.namespace());
+        return isConstant(Parser.parseExpression(sql))
+                ? column.withDefaultSql(Defaults.literal(column, defaultNow(written)))
+                : written;
+    }
+
+    private @Nullable Object defaultNow(Column column) {
+        Object value =
+                context.values(Defaults.query(column, context.namespace(), 1)).getFirst();
+        return value == null ? null : column.coerce(value);
+    }
+
+    /** Judged as written, since binding turns {@code now()} into a constant too. */
+    private static boolean isConstant(Expression expression) {
+        return switch (expression) {
+            case Expression.Literal _ -> true;
+            case Expression.Cast cast -> isConstant(cast.value());
+            case Expression.ArrayOf array -> array.elements().stream().allMatch(ColumnChanges::isConstant);
+            case Expression.Operator operator -> operator.operands().stream().allMatch(ColumnChanges::isConstant);
+            default -> false;
+        };
+    }
+}

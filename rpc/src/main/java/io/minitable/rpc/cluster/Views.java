@@ -1,0 +1,69 @@
+package io.minitable.rpc.cluster;
+
+import io.minitable.core.SqlState;
+import io.minitable.protocol.ViewDescriptor;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The views of one catalog, and what each depends on. Immutable. */
+public final class Views {
+    private final Map<String, ViewDescriptor> byName = new LinkedHashMap<>();
+
+    Views(List<ViewDescriptor> views) {
+        views.forEach(view -> byName.put(view.getName(), view));
+    }
+
+    public Collection<ViewDescriptor> all() {
+        return Collections.unmodifiableCollection(byName.values());
+    }
+
+    public Optional<ViewDescriptor> named(String name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
+    /** The names of the views that name the table or view. */
+    public List<String> readersOf(String relation) {
+        return readers(source -> source.getName().equals(relation));
+    }
+
+    /** The names of the views that use the column at a position. */
+    public List<String> readersOf(String table, int position) {
+        return readers(source ->
+                source.getName().equals(table) && source.getReadColumnsList().contains(position));
+    }
+
+    private List<String> readers(Predicate<ViewDescriptor.Source> wanted) {
+        return byName.values().stream()
+                .filter(view -> view.getSourcesList().stream().anyMatch(wanted))
+                .map(ViewDescriptor::getName)
+                .toList();
+    }
+
+    /** These names, and those of the views over them at any depth. */
+    public Set<String> withReaders(Collection<String> names) {
+        Set<String> found = new LinkedHashSet<>(names);
+        for (Deque<String> next = new ArrayDeque<>(found); !next.isEmpty(); ) {
+            readersOf(next.removeFirst()).stream().filter(found::add).forEach(next::add);
+        }
+        return found;
+    }
+
+    /** Refuses to drop something, such as {@code table docs}, that these views read. */
+    public static void requireUnread(String what, List<String> readers) {
+        if (!readers.isEmpty()) {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "cannot drop " + what + " because other objects depend on it: view "
+                            + String.join(", view ", readers),
+                    "Use DROP ... CASCADE to drop the dependent objects too.");
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.minitable.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.core.Micros;
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.protocol.ViewDescriptor.Source;
+import io.minitable.sql.bind.Output.Named;
+import io.minitable.sql.parse.Parser;
+import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Name;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Table;
+import java.math.BigDecimal;
+import java.time.Clock;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the tables and views that one statement names. A view is bound as its text would be in a subquery, except that its
+ * sources and their columns go by the names that they had when it was made, and columns added since are not seen.
+ */
+final class Relations {
+    private static final String USER_SCHEMA = "public";
+
+    private record Origin(Source.Builder source, int position) {}
+
+    private final BindContext context;
+    private final Map<Name, Source.Builder> sources = new LinkedHashMap<>();
+    private final Map<Scalar, Origin> origins = new HashMap<>();
+    private boolean recording;
+
+    /** The view whose text is being bound. */
+    private @Nullable ViewDescriptor inside;
+
+    Relations(BindContext context) {
+        this.context = context;
+    }
+
+    Output open(Name written, @Nullable BigDecimal samplePercent) {
+        Optional<Source> pinned = inside == null
+                ? Optional.empty()
+                : inside.getSourcesList().stream()
+                        .filter(source -> source.getWrittenName().equals(written.toString()))
+                        .findFirst();
+        Name name =
+                pinned.map(source -> new Name(USER_SCHEMA, source.getName())).orElse(written);
+        ViewDescriptor view = context.namespace().view(name).orElse(null);
+        Table table = view == null ? context.namespace().table(name).orElseThrow(() -> Failures.noTable(name)) : null;
+        if (samplePercent != null && !(table instanceof Table.Stored)) {
+            throw Errors.unsupported("TABLESAMPLE of anything but a table");
+        }
+        Output output;
+        if (table == null) {
+            output = expand(requireNonNull(view));
+        } else {
+            context.budget().spend(table.columns().size());
+            output = Output.of(context.scan(table, samplePercent));
+        }
+        if (recording && inside == null && !(table instanceof Table.Virtual)) {
+            record(written, output);
+        }
+        return pinned.map(source -> asKnown(output, source)).orElse(output);
+    }
+
+    private Output expand(ViewDescriptor view) {
+        ViewDescriptor outer = inside;
+        inside = view;
+        try {
+            return Output.of(new QueryBinder(context)
+                    .bind(Parser.parseQuery(view.getSql()), Scope.EMPTY)
+                    .renamed(
+                            view.getName(),
+                            view.getColumnsList().stream()
+                                    .map(ViewDescriptor.Column::getName)
+                                    .toList())
+                    .project(context));
+        } finally {
+            inside = outer;
+        }
+    }
+
+    private static Output asKnown(Output output, Source source) {
+        List<Named> columns = new ArrayList<>();
+        List<Scalar.Variable> byPosition = output.relation().columns();
+        for (int position = 0; position < source.getColumnsCount(); position++) {
+            if (!source.getColumns(position).isEmpty()) {
+                columns.add(new Named(source.getColumns(position), byPosition.get(position)));
+            }
+        }
+        output.columns().stream().filter(Named::hidden).forEach(columns::add);
+        return new Output(output.relation(), columns);
+    }
+
+    /** How a view's literals, such as {@code '2024-05-01'} or {@code 'now'}, are read while its text is being bound. */
+    Optional<Clock> viewClock() {
+        return Optional.ofNullable(inside)
+                .map(view -> Clock.fixed(Micros.toInstant(view.getCreatedMicros()), ZoneId.of(view.getTimeZone())));
+    }
+
+    /** From now on, notes the tables, views and columns that the statement itself names. */
+    void startRecording() {
+        recording = true;
+    }
+
+    private void record(Name written, Output output) {
+        Source.Builder source = sources.computeIfAbsent(
+                written,
+                _ -> Source.newBuilder().setWrittenName(written.toString()).setName(written.name()));
+        Map<Scalar, Named> visible = new HashMap<>();
+        output.columns().forEach(column -> visible.put(column.value(), column));
+        source.clearColumns();
+        for (Scalar.Variable variable : output.relation().columns()) {
+            Named column = visible.get(variable);
+            if (column == null || !column.hidden()) {
+                origins.put(variable, new Origin(source, source.getColumnsCount()));
+                source.addColumns(column == null ? "" : column.name());
+            }
+        }
+    }
+
+    /** Gives back what a column's name was found to mean. */
+    Scalar noteRead(Scalar value) {
+        Origin origin = recording ? origins.get(value) : null;
+        if (origin != null && !origin.source.getReadColumnsList().contains(origin.position)) {
+            origin.source.addReadColumns(origin.position);
+        }
+        return value;
+    }
+
+    List<Source> recorded() {
+        return sources.values().stream().map(Source.Builder::build).toList();
+    }
+}

@@ -1,0 +1,47 @@
+package io.minitable.sql.bind;
+
+import io.minitable.core.Micros;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.sql.parse.Parser;
+import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Statement;
+import io.minitable.sql.tree.Scalar;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Binds {@code CREATE VIEW}. {@link Relations} binds the uses of a view. */
+public final class ViewBinder {
+    private ViewBinder() {}
+
+    /** Checks a view's query without running any of it, and notes what it reads. */
+    public static ViewDescriptor bind(Statement.CreateView create, Namespace namespace) {
+        BindContext context = new BindContext(namespace, Parameters.toDescribe(List.of()));
+        context.relations().startRecording();
+        Output output = new QueryBinder(context).bind(Parser.parseQuery(create.sql()), Scope.EMPTY);
+        if (!context.parameterTypes().isEmpty()) {
+            throw new SqlState("42P02").error("a view cannot have parameters");
+        } else if (create.columns().size() > output.columns().size()) {
+            throw Errors.syntax("CREATE VIEW specifies more column names than columns");
+        }
+        ViewDescriptor.Builder view = ViewDescriptor.newBuilder()
+                .setName(create.view().name())
+                .setSql(create.sql())
+                .addAllSources(context.relations().recorded())
+                .setTimeZone(namespace.timeZone().getId())
+                .setCreatedMicros(Micros.of(namespace.now()));
+        Set<String> names = new HashSet<>();
+        for (Scalar.Variable column : output.renamed(view.getName(), create.columns())
+                .project(context)
+                .columns()) {
+            if (!names.add(column.name())) {
+                throw SqlState.DUPLICATE_COLUMN.error("column \"" + column.name() + "\" specified more than once");
+            }
+            view.addColumnsBuilder()
+                    .setName(column.name())
+                    .setTypeOid(column.type().kind().oid());
+        }
+        return view.build();
+    }
+}
