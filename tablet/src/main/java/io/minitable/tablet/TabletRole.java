@@ -1,5 +1,6 @@
 package io.minitable.tablet;
 
+import io.minitable.tablet.replica.Recollections;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.replication.ReplicationHost;
@@ -51,6 +52,7 @@ public final class TabletRole implements Role {
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
     private final Abandonments abandonments;
+    private final Recollections recollections;
     private final Ticker ticker;
     private final WarmUp warmUp;
     private final long bootId;
@@ -71,6 +73,8 @@ public final class TabletRole implements Role {
         ticker = new Ticker(environment.loop(), cluster, replicas, settings.tick());
         host = ReplicationHost.start(environment, "tablet", log, replicas);
         abandonments = new Abandonments(environment, replicas, keeper, host, aside);
+        recollections = new Recollections(environment, cluster, replicas, abandonments);
+        recollections.start();
         abandonments.start(cluster);
         host.useArbiters("control", cluster::controllerAddresses);
         warmUp = new WarmUp(environment.loop());
@@ -108,7 +112,7 @@ public final class TabletRole implements Role {
                 .serve();
         new ReadService(environment, replicas).serve();
         new PinService(environment, cluster.clock(), replicas).serve();
-        new AdminService(environment, replicas, host, warmUp, abandonments).serve();
+        new AdminService(environment, replicas, host, warmUp, abandonments, recollections).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);

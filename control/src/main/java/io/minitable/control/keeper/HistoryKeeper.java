@@ -1,5 +1,12 @@
 package io.minitable.control.keeper;
 
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import io.minitable.protocol.KeptTable;
+import java.util.Optional;
+import io.minitable.protocol.Recollection;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.TableDescriptor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
@@ -38,7 +45,7 @@ public final class HistoryKeeper implements ControlPlugin {
     private static final long RECENT_MICROS = Duration.ofDays(1).toSeconds() * Micros.PER_SECOND;
 
     private final ControlContext context;
-    private final SortedMap<Long, Witness> witnessByTable = new TreeMap<>();
+    private final SortedMap<Long, TableWitness> witnessByTable = new TreeMap<>();
     private final Losses losses = new Losses();
     private volatile long recentLosses;
     private boolean leading;
@@ -60,15 +67,21 @@ public final class HistoryKeeper implements ControlPlugin {
     }
 
     private CompletableFuture<HistoryReportReply> take(HistoryReport report) {
+        if (!context.catalog().accountsFor(report.getCatalogVersion())) {
+            throw SqlState.UNAVAILABLE.error("the controllers have yet to be reminded of this node's catalog");
+        }
         int pauseMillis = Math.max(
                 MIN_PAUSE_MILLIS,
                 PAUSE_MILLIS_PER_SERVER * context.nodes(NodeRole.TABLET).size());
         HistoryReport command =
                 report.toBuilder().setReceivedAt(context.clock().getNowMicros()).build();
-        return context.propose(this, command.toByteString())
-                .thenApply(_ -> HistoryReportReply.newBuilder()
-                        .setPauseMillis(pauseMillis)
-                        .build());
+        return context.propose(this, command.toByteString()).thenApply(reply -> {
+            try {
+                return HistoryReportReply.newBuilder().mergeFrom(reply).setPauseMillis(pauseMillis).build();
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalStateException(e);
+            }
+        });
     }
 
     @Override
@@ -80,42 +93,55 @@ public final class HistoryKeeper implements ControlPlugin {
     public ByteString apply(ByteString command, CatalogEditor editor) throws InvalidProtocolBufferException {
         HistoryReport report = HistoryReport.parseFrom(command);
         Catalog catalog = editor.catalog();
+        List<LostWrites> found = new ArrayList<>();
         for (HistoryReport.Tablet tablet : report.getTabletsList()) {
-            for (LostWrites loss : witness(tablet, catalog)) {
-                record(
-                        loss.toBuilder()
-                                .setTableId(tablet.getTableId())
-                                .addNotes("the controllers had seen a later history"),
-                        report.getReceivedAt(),
-                        catalog);
+            judge(catalog, tablet.getTableId(), tablet.getTabletId(), (witness, gone) -> witness.hear(tablet, gone))
+                    .forEach(loss -> found.add(
+                            loss.addNotes("the controllers had seen a later history").build()));
+        }
+        HistoryReportReply.Builder reply = HistoryReportReply.newBuilder();
+        for (int position = 0; position < report.getRecollectionsCount(); position++) {
+            Recollection memory = report.getRecollections(position);
+            List<LostWrites.Builder> lost = judge(
+                    catalog, memory.getTableId(), memory.getTabletId(), (witness, gone) -> witness.recall(memory, gone));
+            lost.forEach(loss -> found.add(loss.addNotes(memory.getNote()).build()));
+            if (!lost.isEmpty()) {
+                reply.addForked(position);
             }
         }
-        report.getLossesList().forEach(loss -> record(loss.toBuilder(), report.getReceivedAt(), catalog));
-        return ByteString.EMPTY;
+        found.addAll(report.getLossesList());
+        found.forEach(loss -> record(loss.toBuilder(), report.getReceivedAt(), catalog));
+        return reply.build().toByteString();
     }
 
-    private List<LostWrites> witness(HistoryReport.Tablet tablet, Catalog catalog) {
-        if (catalog.table(tablet.getTableId())
-                .filter(table -> !table.descriptor().getAbandonedTabletIdsList().contains(tablet.getTabletId()))
-                .isEmpty()) {
-            return List.of();
-        }
-        Witness witness = witnessByTable.computeIfAbsent(tablet.getTableId(), _ -> new Witness(List.of()));
-        KeyRange keys = Messages.range(tablet.getKeys());
-        // A tablet that nobody has written to has nothing to lose, and may yet be made again.
-        if (!tablet.getWritten() && !witness.knows(keys)) {
-            return List.of();
-        }
-        Verdict verdict = witness.hear(keys, tablet.getLineage());
-        if (verdict == Verdict.Plain.WITNESS_BEHIND) {
-            witness.forget(keys);
-            verdict = witness.hear(keys, tablet.getLineage());
-        }
-        return verdict instanceof Verdict.Forked(List<LostWrites> lost) ? lost : List.of();
+    /** Puts a lineage to the table's witness, with the ids of its abandoned tablets, unless it comes from one of those. */
+    private List<LostWrites.Builder> judge(
+            Catalog catalog,
+            long tableId,
+            long tabletId,
+            BiFunction<TableWitness, List<Long>, List<LostWrites>> question) {
+        return table(catalog, tableId)
+                .map(TableDescriptor::getAbandonedTabletIdsList)
+                .filter(abandonedIds -> !abandonedIds.contains(tabletId))
+                .map(abandonedIds -> question.apply(
+                        witnessByTable.computeIfAbsent(
+                                tableId, _ -> new TableWitness(HistoryKeeperState.Table.getDefaultInstance())),
+                        abandonedIds))
+                .orElse(List.of())
+                .stream()
+                .map(loss -> loss.toBuilder().setTableId(tableId))
+                .toList();
+    }
+
+    /** A table that is out of service may be recovered, so it is witnessed too. */
+    private static Optional<TableDescriptor> table(Catalog catalog, long tableId) {
+        return catalog.table(tableId)
+                .map(Catalog.Table::descriptor)
+                .or(() -> catalog.keptTable(tableId).map(KeptTable::getTable));
     }
 
     private void record(LostWrites.Builder loss, long noticedAt, Catalog catalog) {
-        catalog.table(loss.getTableId()).ifPresent(table -> loss.setTableName(table.name()));
+        table(catalog, loss.getTableId()).ifPresent(table -> loss.setTableName(table.getName()));
         if (losses.add(loss.setNoticedAt(noticedAt).build()) && leading) {
             LOG.error(
                     "Acknowledged writes were lost. The keys {} of table {} have gone back to {}, though they had reached {}:"
@@ -130,14 +156,14 @@ public final class HistoryKeeper implements ControlPlugin {
 
     @Override
     public void catalogChanged(Catalog catalog) {
-        witnessByTable.keySet().removeIf(tableId -> catalog.table(tableId).isEmpty());
+        witnessByTable.keySet().removeIf(tableId -> table(catalog, tableId).isEmpty());
     }
 
     @Override
     public ByteString snapshot() {
         HistoryKeeperState.Builder state = HistoryKeeperState.newBuilder().addAllLosses(losses.all());
         witnessByTable.forEach((tableId, witness) ->
-                state.addTablesBuilder().setTableId(tableId).addAllWitnessed(witness.save()));
+                state.addTables(witness.save().setTableId(tableId)));
         return state.build().toByteString();
     }
 
@@ -147,7 +173,7 @@ public final class HistoryKeeper implements ControlPlugin {
         losses.restore(state.getLossesList());
         witnessByTable.clear();
         state.getTablesList()
-                .forEach(table -> witnessByTable.put(table.getTableId(), new Witness(table.getWitnessedList())));
+                .forEach(table -> witnessByTable.put(table.getTableId(), new TableWitness(table)));
     }
 
     @Override

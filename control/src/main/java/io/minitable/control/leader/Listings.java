@@ -118,6 +118,9 @@ final class Listings {
                 .map(voter -> voter.getName() + " has a full disk");
         List<String> troubles = new ArrayList<>(tablets.troubles(tablet));
         full.forEach(troubles::add);
+        if (tablets.isBehind(tablet) && !tablets.hasGoneBack(tablet)) {
+            troubles.add("its leader has not reported its last split or move");
+        }
         if (table.isFollowedByGap(tablet)) {
             troubles.add("the keys from (" + Key.from(tablet.getKeys().getEnd())
                     + ") on are in a tablet that no leader has reported");

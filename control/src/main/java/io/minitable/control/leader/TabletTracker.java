@@ -158,15 +158,19 @@ final class TabletTracker {
 
     /** Whether its leader knows nothing of a split or a move that the directory has recorded. Only a force mends that. */
     boolean hasGoneBack(TabletDescriptor tablet) {
+        return status(tablet.getTabletId()).behindFor(isBehind(tablet), term.nowNanos()).compareTo(MAX_BEHIND) > 0;
+    }
+
+    /** Whether its leader's last report lacks a split or a move that the directory has recorded. */
+    boolean isBehind(TabletDescriptor tablet) {
         TabletStatus status = status(tablet.getTabletId());
         TabletDescriptor reported = status.report().getTablet();
-        boolean behind = nodes.isUp(status.reporterId())
+        return nodes.isUp(status.reporterId())
                 && (reported.getVersion() < tablet.getVersion()
                         || term.directory()
                                 .table(tablet.getTableId())
                                 .filter(table -> !table.coveredBy(reported).isEmpty())
                                 .isPresent());
-        return status.behindFor(behind, term.nowNanos()).compareTo(MAX_BEHIND) > 0;
     }
 
     /**

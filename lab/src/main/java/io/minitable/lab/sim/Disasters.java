@@ -1,5 +1,7 @@
 package io.minitable.lab.sim;
 
+import io.minitable.core.KeyRangeMap;
+import com.google.common.collect.Iterables;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
@@ -120,7 +122,7 @@ final class Disasters {
         if (controllersForget) {
             rescuer.excuses().controllersWentBack();
             if (victims.stream().anyMatch(victim -> victim.role() == NodeRole.TABLET)) {
-                excuseWhatNoSampleWitnessed(before, victims);
+                excuseWhatNoSurvivorKnows(before, victims);
             }
         }
         Consumer<SimulatedNode> stop = anyStop();
@@ -130,29 +132,28 @@ final class Disasters {
         backups.forEach(SimulatedNode::restore);
         run.startLoad();
         if (controllersForget) {
-            // The samples are the last witnesses, and a command could end them before they have heard a tablet.
+            // The survivors are the last witnesses, and a further fault could end them before they have been heard.
             world.runFor(UNTIL_WITNESSED);
         }
     }
 
-    /** A shard is a witness if it has lasted since the copies were made, on a server that keeps its disk. */
-    private void excuseWhatNoSampleWitnessed(Catalog before, List<SimulatedNode> victims) {
+    /** Only replicas know lineages. A key is excused if all that it has, of its tablet and of its samples, go back. */
+    private void excuseWhatNoSurvivorKnows(Catalog before, List<SimulatedNode> victims) {
         Catalog now = cluster.catalog();
-        for (Catalog.Table table : before.tables()) {
-            List<ShardDescriptor> lasting = now.table(table.id())
-                    .filter(same -> same.descriptor().getBandsCount() > 0
-                            && table.descriptor().getBandsCount() > 0)
-                    .map(same -> same.descriptor().getShardsList())
-                    .orElse(List.of());
-            for (ShardDescriptor shard : table.descriptor().getShardsList()) {
-                if (!lasting.contains(shard) || victims.containsAll(nodes(shard.getReplicasList()))) {
-                    rescuer.excuses().add(table.id(), Messages.range(shard.getKeys()));
-                }
-            }
+        List<TabletRoute> routes = cluster.tablets().stream().map(TabletListing::getRoute).toList();
+        for (Catalog.Table table : Iterables.concat(before.tables(), now.tables())) {
+            KeyRangeMap<Boolean> known = new KeyRangeMap<>();
+            now.table(table.id()).stream()
+                    .filter(same -> same.descriptor().getBandsCount() > 0)
+                    .flatMap(same -> same.descriptor().getShardsList().stream())
+                    .filter(shard -> !victims.containsAll(nodes(shard.getReplicasList())))
+                    .forEach(shard -> known.put(Messages.range(shard.getKeys()), true));
+            routes.stream()
+                    .filter(route -> route.getTableId() == table.id())
+                    .filter(route -> !victims.containsAll(nodes(route.getReplicasList())))
+                    .forEach(route -> known.put(Messages.range(route.getKeys()), true));
+            known.gaps(KeyRange.ALL).forEach(keys -> rescuer.excuses().add(table.id(), keys));
         }
-        now.tables().stream()
-                .filter(table -> before.table(table.id()).isEmpty())
-                .forEach(table -> rescuer.excuses().add(table.id(), KeyRange.ALL));
     }
 
     /** Two or more disks of the nodes that vote are damaged at once. */

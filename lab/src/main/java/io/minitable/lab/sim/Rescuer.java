@@ -77,7 +77,7 @@ final class Rescuer {
     boolean rescue() {
         for (int round = 0; round < ROUNDS; round++) {
             cluster.heal();
-            boolean whole = cluster.holdsWithin(PATIENCE, this::staysWholeUntilNoticed);
+            boolean whole = cluster.holdsWithin(PATIENCE, () -> Simulation.staysWhole(cluster));
             noteLosses();
             if (whole && !recoverForgottenTables()) {
                 cluster.nodes().forEach(node -> node.allowHalts(false));
@@ -91,10 +91,7 @@ final class Rescuer {
         return false;
     }
 
-    /** The controllers take 3 s to call a tablet gone back. */
-    private boolean staysWholeUntilNoticed() {
-        return IntStream.range(0, 3).allMatch(_ -> Simulation.staysWhole(cluster));
-    }
+
 
     private void remedy() {
         List<SimulatedNode> halted =

@@ -102,9 +102,11 @@ class LostHistoryTest {
         scene.runSeconds(2);
         scene.stopHolding();
         restore();
-        assertReportedAndRebuilt("s1", "s2");
+        awaitReport("s1", "s2");
+        scene.runSeconds(5);
         long lostHistories = scene.count("sample.lost.histories");
         List<Aside> setAside = allAside();
+        assertThat(scene.network.heldCount()).isPositive();
 
         scene.network.release();
         scene.runSeconds(2);
@@ -113,6 +115,7 @@ class LostHistoryTest {
         assertThat(scene.count("sample.lost.histories"))
                 .isEqualTo(lostHistories)
                 .isEqualTo(4);
+        assertReportedAndRebuilt("s1", "s2");
     }
 
     @Test
@@ -272,6 +275,127 @@ class LostHistoryTest {
         scene.cluster.heal();
 
         awaitReport("the controllers");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOnlySampleThatRemembersSpeaksUpThoughTheOldCatalogGivesItNoShard(boolean downMeanwhile) {
+        scene.world.await(scene.cluster.control().drainNode("s2"));
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        backups.put(samples.getFirst(), samples.getFirst().backUp());
+        scene.world.await(scene.cluster.control().undrainNode("s2"));
+        scene.runSeconds(5);
+        writeWhatWillBeLost();
+        if (downMeanwhile) {
+            samples.getLast().crash();
+        }
+
+        restore();
+        scene.runSeconds(20);
+        scene.cluster.heal();
+
+        assertReportedAndRebuilt("s2");
+        assertThat(samples.getLast().disks().samples().aside())
+                .extracting(Aside::defect)
+                .containsExactly(Defect.LOST_HISTORY);
+    }
+
+    @Test
+    void aSampleThatTheOldCatalogDoesNotKnowSpeaksUp() {
+        scene.world.await(scene.cluster.control().dropSample(TABLE, Rate.WHOLE));
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        scene.createSample("100%");
+        writeWhatWillBeLost();
+
+        restore();
+
+        awaitReport("s1", "s2");
+        scene.cluster.await("both stores to be set aside", () -> allAside().size() == 2);
+    }
+
+    @Test
+    void aSampleThatHasMissedAForceStillSpeaksUpForTheOtherTablets() {
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        writeWhatWillBeLost();
+        samples.forEach(SimulatedNode::crash);
+        restore();
+        scene.runSeconds(10);
+        List<SimulatedNode> away = SampleScene.names(tablet(0).getRoute().getReplicasList()).stream()
+                .map(scene.cluster::node)
+                .limit(2)
+                .toList();
+        away.forEach(SimulatedNode::crash);
+        force(0, false);
+        away.forEach(SimulatedNode::revive);
+
+        scene.cluster.heal();
+
+        awaitReport("s1", "s2");
+    }
+
+    @Test
+    void theOnlyTabletReplicaThatRemembersSpeaksUpAndKeepsItsRows() {
+        scene.world.await(scene.cluster.control().dropSample(TABLE, Rate.WHOLE));
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        List<String> members = SampleScene.names(tablet(KEY).getRoute().getReplicasList());
+        SimulatedNode newcomer = scene.cluster.nodes(NodeRole.TABLET).stream()
+                .filter(node -> !members.contains(node.name()))
+                .findFirst()
+                .orElseThrow();
+        backups.remove(newcomer);
+        scene.moveOffLeader(KEY);
+        lostWrite = scene.put(KEY);
+        scene.runSeconds(2);
+        newcomer.stop();
+
+        restore();
+        scene.runSeconds(2);
+        newcomer.revive();
+
+        awaitReport(newcomer.name());
+        scene.cluster.await("a file of its rows", () -> !newcomer.disks().aside().isEmpty());
+    }
+
+    @Test
+    void controllersThatForgetAForceReportNoLossWhenTheOldReplicasReachThemFirst() {
+        List<SimulatedNode> members = SampleScene.names(tablet(KEY).getRoute().getReplicasList()).stream()
+                .map(scene.cluster::node)
+                .toList();
+        List<SimulatedNode> away = members.subList(0, 2);
+        backUp(NodeRole.CONTROLLER);
+        away.forEach(SimulatedNode::stop);
+        force(KEY, false);
+        scene.put(KEY);
+        List<SimulatedNode> aware = scene.cluster.nodes().stream()
+                .filter(node -> !away.contains(node) && node.role() != NodeRole.CONTROLLER)
+                .toList();
+        aware.forEach(SimulatedNode::pause);
+        scene.network.isolate("operator");
+
+        restore();
+        away.forEach(SimulatedNode::revive);
+        scene.runSeconds(15);
+        scene.cluster.heal();
+
+        scene.cluster.await("whole tablets", () -> Simulation.isWhole(scene.cluster));
+        scene.runSeconds(10);
+        assertThat(scene.cluster.lostWrites()).isEmpty();
+    }
+
+    @Test
+    void aTabletThatHasGoneBackIsNeverListedAsReady() {
+        backUp();
+        scene.split(KEY);
+        scene.runSeconds(2);
+
+        restore();
+
+        scene.leader(KEY);
+        scene.runSeconds(1);
+        scene.cluster.await("the tablet's state", () -> {
+            assertThat(tablet(KEY - 1).getState()).isNotEqualTo("ready");
+            return tablet(KEY - 1).getDetail().contains("gone back in time");
+        });
     }
 
     @Test

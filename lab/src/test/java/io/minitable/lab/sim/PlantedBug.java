@@ -45,7 +45,7 @@ enum PlantedBug {
             ".setTabletId(split.getChildId()).clearBranches()"),
     A_SAMPLE_TAKING_A_SECOND_HISTORY(Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            Runs.DISASTERS, "control.keeper.HistoryKeeper", "!tablet.getWritten() && !witness.knows(keys)", "true"),
+            Runs.DISASTERS, "control.keeper.HistoryKeeper", "!abandonedIds.contains(tabletId)", "false"),
     EVERY_LEADER_ON_ONE_BRANCH(Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1");
 
     /** The seeds that can show a bug. */

@@ -54,6 +54,17 @@ public final class Lineages {
                 : of(latest(lineage.getBranchesList(), branches), lineage.getLast());
     }
 
+    /** A lineage that goes on from the known one, with the earlier branches that it has left out. */
+    static Lineage extend(Lineage known, Lineage heard) {
+        int omitted = known.getBranchesList().indexOf(heard.getBranches(0));
+        if (omitted <= 0) {
+            return heard;
+        }
+        List<Branch> all = new ArrayList<>(known.getBranchesList().subList(0, omitted));
+        all.addAll(heard.getBranchesList());
+        return of(all, heard.getLast());
+    }
+
     private static List<Branch> latest(List<Branch> branches, int count) {
         return branches.subList(Math.max(0, branches.size() - count), branches.size());
     }

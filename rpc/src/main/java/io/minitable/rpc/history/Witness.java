@@ -17,16 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers the furthest lineage that it has heard for each key of one table, and judges others by it. */
 public final class Witness {
-    /** Enough to recognise the late messages of the last few leaders. */
-    private static final int BRANCHES = 4;
-
+    private final int maxBranches;
     private final KeyRangeMap<Seen> seen = new KeyRangeMap<>();
 
     private record Seen(
             List<Branch> branches, long last, @Nullable Branch lostBranch) {
-        static Seen of(Lineage lineage, @Nullable Branch lostBranch) {
-            return new Seen(Lineages.abridge(lineage, BRANCHES).getBranchesList(), lineage.getLast(), lostBranch);
-        }
+
 
         Lineage lineage() {
             return Lineages.of(branches, last);
@@ -60,11 +56,21 @@ public final class Witness {
         record Forked(List<LostWrites> losses) implements Verdict {}
     }
 
-    public Witness(List<WitnessedKeys> saved) {
+    /**
+     * What a witness makes of another's memory.
+     *
+     * @param adopted the keys for which that went further, and is now this witness's own
+     * @param losses the keys for which it is of another history
+     */
+    public record Recall(List<KeyRange> adopted, List<LostWrites> losses) {}
+
+    /** It keeps the latest {@code maxBranches} of each lineage, and cannot judge one that ended before those. */
+    public Witness(List<WitnessedKeys> saved, int maxBranches) {
+        this.maxBranches = maxBranches;
         for (WitnessedKeys keys : saved) {
             seen.put(
                     Messages.range(keys.getKeys()),
-                    Seen.of(keys.getLineage(), keys.hasLostBranch() ? keys.getLostBranch() : null));
+                    abridged(keys.getLineage(), keys.hasLostBranch() ? keys.getLostBranch() : null));
         }
     }
 
@@ -83,23 +89,51 @@ public final class Witness {
                 return Verdict.Plain.WITNESS_BEHIND;
             }
         }
-        seen.gaps(keys).forEach(unseen -> seen.put(unseen, Seen.of(heard, null)));
+        seen.gaps(keys).forEach(unseen -> seen.put(unseen, abridged(heard, null)));
         List<LostWrites> losses = new ArrayList<>();
         for (Part<Seen> part : parts) {
             Seen before = part.value();
             Relation relation = before.relate(heard);
             if (relation == Relation.LATER) {
-                seen.put(part.range(), Seen.of(heard, before.lostBranch));
+                seen.put(part.range(), abridged(Lineages.extend(before.lineage(), heard), before.lostBranch));
             } else if (relation == Relation.FORKED) {
-                seen.put(part.range(), Seen.of(heard, before.branches.getLast()));
-                losses.add(LostWrites.newBuilder()
-                        .setKeys(Messages.of(part.range()))
-                        .setFrom(Lineages.fork(before.lineage(), heard))
-                        .setTo(before.last)
-                        .build());
+                seen.put(part.range(), abridged(heard, before.branches.getLast()));
+                losses.add(loss(part.range(), before.lineage(), heard));
             }
         }
         return losses.isEmpty() ? Verdict.Plain.AGREED : new Verdict.Forked(losses);
+    }
+
+    /** Takes a lineage that some node remembers. Unlike a leader's it is not the present one, so a fork is not followed. */
+    public Recall recall(KeyRange keys, Lineage remembered) {
+        List<Part<Seen>> parts = seen.within(keys);
+        List<KeyRange> adopted = new ArrayList<>(seen.gaps(keys));
+        adopted.forEach(unseen -> seen.put(unseen, abridged(remembered, null)));
+        List<LostWrites> losses = new ArrayList<>();
+        for (Part<Seen> part : parts) {
+            Lineage known = part.value().lineage();
+            switch (Lineages.compare(known, remembered)) {
+                case LATER, TOO_LATE -> {
+                    seen.put(part.range(), abridged(Lineages.extend(known, remembered), part.value().lostBranch));
+                    adopted.add(part.range());
+                }
+                case FORKED -> losses.add(loss(part.range(), remembered, known));
+                case EARLIER, TOO_EARLY -> {}
+            }
+        }
+        return new Recall(adopted, losses);
+    }
+
+    private Seen abridged(Lineage lineage, @Nullable Branch lostBranch) {
+        return new Seen(Lineages.abridge(lineage, maxBranches).getBranchesList(), lineage.getLast(), lostBranch);
+    }
+
+    private static LostWrites loss(KeyRange keys, Lineage lost, Lineage present) {
+        return LostWrites.newBuilder()
+                .setKeys(Messages.of(keys))
+                .setFrom(Lineages.fork(lost, present))
+                .setTo(lost.getLast())
+                .build();
     }
 
     /** Nearly every message comes from the same leader as the one before, and is about the same keys. */
@@ -113,10 +147,7 @@ public final class Witness {
                         new Seen(before.branches, Math.max(before.last, heard.getLast()), before.lostBranch));
     }
 
-    /** Whether it has heard of any of the keys. */
-    public boolean knows(KeyRange keys) {
-        return !seen.overlapping(keys).isEmpty();
-    }
+
 
     public void forget(KeyRange keys) {
         seen.remove(keys);

@@ -18,18 +18,18 @@ class WitnessTest {
     private static final List<KeyRange> HALVES = KeyRange.ALL.splitAt(Key.of(5L));
 
     private final Random random = new Random(1);
-    private final Witness witness = new Witness(List.of());
+    private final Witness witness = new Witness(List.of(), 4);
 
     @Test
     void pointsOfOneHistoryNeverForkInAnyOrderHoweverAbridged() {
         for (int run = 0; run < 200; run++) {
             List<Lineage> points = grow(Lineages.of(List.of(), 0), 300);
-            Witness fresh = new Witness(List.of());
+            Witness fresh = new Witness(List.of(), 4);
             for (int i = 0; i < 100; i++) {
                 Lineage point = Lineages.abridge(any(points), 1 + random.nextInt(8));
                 KeyRange keys = random.nextBoolean() ? KeyRange.ALL : any(HALVES);
                 assertThat(fresh.hear(keys, point)).isInstanceOf(Verdict.Plain.class);
-                fresh = new Witness(fresh.save());
+                fresh = new Witness(fresh.save(), 4);
             }
         }
     }
@@ -40,7 +40,7 @@ class WitnessTest {
             List<Lineage> points = grow(Lineages.of(List.of(), 0), 60);
             Lineage known = points.getLast();
             Lineage copy = any(points);
-            Witness fresh = new Witness(List.of());
+            Witness fresh = new Witness(List.of(), 4);
             fresh.hear(KeyRange.ALL, known);
             Lineage restored = elect(copy, copy.getLast() + 1 + random.nextInt(100));
 

@@ -27,7 +27,7 @@ public final class SampleServer implements Role {
     public static SampleServer start(Environment environment, Cluster cluster, ShardStorage storage) {
         SampleMeters meters = SampleMeters.in(environment.meters());
         ControllerChannel controllers = new ControllerChannel(environment, cluster);
-        HistoryCheck check = new HistoryCheck(environment, controllers, meters);
+        HistoryCheck check = new HistoryCheck(environment, cluster, controllers, meters);
         Replicas replicas = new Replicas(environment, storage, meters, check);
         SampleServer server = new SampleServer(environment, replicas);
         Intake intake = new Intake(environment, replicas, meters);

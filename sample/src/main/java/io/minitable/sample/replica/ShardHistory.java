@@ -1,5 +1,8 @@
 package io.minitable.sample.replica;
 
+import io.minitable.rpc.cluster.Catalog;
+import java.util.Optional;
+import io.minitable.protocol.Recollection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.core.KeyRange;
@@ -24,11 +27,18 @@ import java.util.List;
 final class ShardHistory {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_UNREPORTED = 1_000;
+    private static final int MAX_SUPERSEDED = 8;
+    /** Enough to recognise the late messages of the last few leaders. */
+    private static final int BRANCHES = 4;
 
     private final long shardId;
     private final ShardFiles files;
     private final Witness witness;
     private final List<LostWrites> unreported;
+    private final List<Recollection> superseded;
+    private long tableId;
+    private long assignedVersion;
+    private boolean handedOver;
     private Defect defect;
     private long lastAbandonedTabletId;
     private boolean served;
@@ -37,7 +47,10 @@ final class ShardHistory {
     private ShardHistory(long shardId, ShardFiles files, ShardHistoryRecord record) {
         this.shardId = shardId;
         this.files = files;
-        this.witness = new Witness(record.getWitnessedList());
+        this.witness = new Witness(record.getWitnessedList(), BRANCHES);
+        this.superseded = new ArrayList<>(record.getSupersededList());
+        this.tableId = record.getTableId();
+        this.assignedVersion = record.getAssignedVersion();
         this.unreported = new ArrayList<>(record.getUnreportedList());
         this.defect = record.getDefect();
         this.lastAbandonedTabletId = record.getLastAbandonedTabletId();
@@ -75,19 +88,25 @@ final class ShardHistory {
         }
     }
 
-    void noteReadiness(TableDescriptor table) {
+    void noteAssignment(TableDescriptor table, long catalogVersion) {
+        tableId = table.getId();
+        assignedVersion = catalogVersion;
+        handedOver = false;
         served |= table.getBandsList().stream().anyMatch(BandDescriptor::getReady);
     }
 
     /**
-     * Forgets all lineages if a tablet has been replaced, and says whether that was by force. Before any band is ready
-     * it is routine, for a tablet that never started.
+     * Gives up all lineages if a tablet has been replaced, and says whether that was by force. Before any band is ready
+     * it is routine, for a tablet that never started. The controllers are left to judge those of the other tablets.
      */
     boolean followReplacement(TableDescriptor table) {
         if (lastAbandoned(table) == lastAbandonedTabletId) {
             return false;
         }
         lastAbandonedTabletId = lastAbandoned(table);
+        if (served && superseded.size() < MAX_SUPERSEDED) {
+            superseded.add(recollection().toBuilder().setPredatesForce(true).build());
+        }
         witness.forget(KeyRange.ALL);
         return served;
     }
@@ -95,6 +114,45 @@ final class ShardHistory {
     private static long lastAbandoned(TableDescriptor table) {
         List<Long> abandoned = table.getAbandonedTabletIdsList();
         return abandoned.isEmpty() ? 0 : abandoned.getLast();
+    }
+
+    private Recollection recollection() {
+        return Recollection.newBuilder()
+                .setTableId(tableId)
+                .addAllWitnessed(witness.save())
+                .setStarted(served)
+                .build();
+    }
+
+    /** What the controllers have to hear before a replica that has lost its shard may go, if anything. */
+    Optional<Recollection> recollection(Catalog catalog) {
+        boolean predatesForce = catalog.table(tableId)
+                .filter(table -> lastAbandoned(table.descriptor()) != lastAbandonedTabletId)
+                .isPresent();
+        boolean dropped = catalog.gaveOut(tableId)
+                && catalog.table(tableId).isEmpty()
+                && catalog.keptTable(tableId).isEmpty();
+        return Optional.of(recollection().toBuilder().setPredatesForce(predatesForce).build())
+                .filter(memory -> memory.getWitnessedCount() > 0 && !dropped && (served || !predatesForce));
+    }
+
+    List<Recollection> superseded() {
+        return List.copyOf(superseded);
+    }
+
+    /** Whether controllers that have gone back in time have forgotten that they gave the shard to this server. */
+    boolean wasForgotten(Catalog catalog) {
+        return catalog.state().getSkippedVersionsList().stream()
+                .anyMatch(span -> span.getFrom() <= assignedVersion && assignedVersion < span.getTo());
+    }
+
+    void noteHandedOver() {
+        handedOver = true;
+    }
+
+    /** Whether the controllers have heard all that it knows. */
+    boolean isHandedOver() {
+        return handedOver && unreported.isEmpty() && superseded.isEmpty();
     }
 
     Witness witness() {
@@ -124,7 +182,8 @@ final class ShardHistory {
         return List.copyOf(unreported);
     }
 
-    void reported(List<LostWrites> losses) {
+    void reported(List<LostWrites> losses, List<Recollection> recollections) {
+        superseded.removeAll(recollections);
         unreported.removeAll(losses);
     }
 
@@ -137,6 +196,9 @@ final class ShardHistory {
                 .addAllUnreported(unreported)
                 .setLastAbandonedTabletId(lastAbandonedTabletId)
                 .setServed(served)
+                .setTableId(tableId)
+                .setAssignedVersion(assignedVersion)
+                .addAllSuperseded(superseded)
                 .build();
         return () -> files.saveHistory(shardId, record.toByteString());
     }

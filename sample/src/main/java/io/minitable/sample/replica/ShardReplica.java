@@ -41,7 +41,7 @@ final class ShardReplica {
     private long auditMismatches;
 
     /** What the catalog wants this replica to hold. */
-    record Assignment(Catalog.Table table, KeyRange keys) {}
+    record Assignment(Catalog.Table table, KeyRange keys, long catalogVersion) {}
 
     ShardReplica(
             long shardId,
@@ -115,17 +115,19 @@ final class ShardReplica {
 
     /** Whether it is unwanted, and nothing of it is left. */
     boolean isGone() {
-        return assignment == null
-                && deleted
-                && !reconciling
-                && (history == null || history.unreported().isEmpty());
+        return assignment == null && deleted && !reconciling;
+    }
+
+    /** Whether it is unwanted and closed. Its files stay until its history has been handed over. */
+    boolean isRetired() {
+        return assignment == null && open == null && !reconciling && history != null;
     }
 
     /** Sets what it should hold, or null for nothing, and moves towards that. Repeat this until it is so. */
     void assign(@Nullable Assignment wanted) {
         assignment = wanted;
         if (wanted != null && history != null) {
-            history.noteReadiness(wanted.table.descriptor());
+            history.noteAssignment(wanted.table.descriptor(), wanted.catalogVersion);
         }
         if (!reconciling && !isSettled()) {
             reconciling = true;
@@ -140,7 +142,7 @@ final class ShardReplica {
 
     private boolean isSettled() {
         if (assignment == null) {
-            return deleted;
+            return deleted || (open == null && history != null && !history.isHandedOver());
         }
         return open != null && open.matches(assignment.table) && !open.store().damaged();
     }
@@ -148,9 +150,12 @@ final class ShardReplica {
     private CompletableFuture<Void> reconcile() {
         Assignment wanted = assignment;
         if (wanted == null) {
-            return close().thenCompose(_ -> setAsideIfCondemned())
-                    .thenCompose(_ -> worker.run(() -> storage.files().delete(shardId)))
-                    .thenRun(() -> deleted = true);
+            return (open == null ? Futures.done() : open.checkpoint())
+                    .thenCompose(_ -> close())
+                    .thenCompose(_ -> setAsideIfCondemned())
+                    .thenCompose(_ -> history != null && history.isHandedOver()
+                            ? worker.run(() -> storage.files().delete(shardId)).thenRun(() -> deleted = true)
+                            : Futures.done());
         }
         deleted = false;
         if (open != null) {
@@ -163,6 +168,7 @@ final class ShardReplica {
                 .thenCompose(_ -> loadHistory())
                 .thenCompose(loaded -> worker.call(() -> openStore(wanted.table))
                         .thenCompose(opened -> {
+                            loaded.noteAssignment(wanted.table.descriptor(), wanted.catalogVersion);
                             open = new OpenReplica(wanted, opened, loaded, worker, meters);
                             return follow(open, wanted.table);
                         }));

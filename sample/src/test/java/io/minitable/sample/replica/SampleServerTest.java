@@ -1,5 +1,7 @@
 package io.minitable.sample.replica;
 
+import io.minitable.protocol.HistoryReportReply;
+import io.minitable.protocol.Recollection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +68,7 @@ class SampleServerTest {
     private final VirtualProcess others = world.start("others", Settings.defaults());
     private final MemoryShardStorage disk = new MemoryShardStorage();
     private final List<FrontierReport> reports = new ArrayList<>();
+    private final List<Recollection> recollections = new ArrayList<>();
     private List<Branch> branches = List.of();
     private long watermark;
     private long catalogVersion;
@@ -80,6 +83,10 @@ class SampleServerTest {
             return CompletableFuture.completedFuture(FrontierReportReply.newBuilder()
                     .putWatermarks(TABLE, seconds(watermark))
                     .build());
+        });
+        others.rpc().serve(KeeperMethods.REPORT_HISTORY, report -> {
+            recollections.addAll(report.getRecollectionsList());
+            return CompletableFuture.completedFuture(HistoryReportReply.getDefaultInstance());
         });
         start();
         snapshot(100, row(90, "first"));
@@ -294,11 +301,13 @@ class SampleServerTest {
     }
 
     @Test
-    void droppingTheLastSampleFreesTheShard() {
+    void droppingTheLastSampleFreesTheShardOnceTheControllersHaveHeardItsLineages() {
         publish(table().clearBands());
 
-        assertThat(disk.shards()).isEmpty();
         assertThat(deliver(100, 101)).extracting(Gap::getDeclined).containsExactly(true);
+        assertThat(world.runUntil(() -> disk.shards().isEmpty(), SOME_FOLDS)).isTrue();
+        assertThat(recollections).extracting(Recollection::getTableId).containsExactly(TABLE);
+        assertThat(disk.aside()).isEmpty();
     }
 
     @Test

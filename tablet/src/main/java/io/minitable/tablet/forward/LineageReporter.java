@@ -1,5 +1,7 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.Skipped;
 import io.minitable.protocol.Branch;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.Lineage;
@@ -28,9 +30,11 @@ final class LineageReporter {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final Loop loop;
+    private final Cluster cluster;
     private final ControllerChannel controllers;
     private final LocalTablets tablets;
     private final Map<Long, Told> toldByTablet = new HashMap<>();
+    private List<Skipped> skippedVersions = List.of();
     private Duration pause = Duration.ofSeconds(1);
 
     private record Told(Branch branch, long last) {
@@ -40,6 +44,7 @@ final class LineageReporter {
     LineageReporter(Environment environment, Cluster cluster, LocalTablets tablets) {
         this.loop = environment.loop();
         this.controllers = new ControllerChannel(environment, cluster);
+        this.cluster = cluster;
         this.tablets = tablets;
     }
 
@@ -48,6 +53,12 @@ final class LineageReporter {
     }
 
     private void report() {
+        CatalogState catalog = cluster.catalog().state();
+        if (!catalog.getSkippedVersionsList().equals(skippedVersions)) {
+            // The controllers may have forgotten what they were told.
+            skippedVersions = catalog.getSkippedVersionsList();
+            toldByTablet.clear();
+        }
         List<LocalTablet> leading = tablets.leading();
         toldByTablet.keySet().retainAll(leading.stream().map(LocalTablet::id).collect(Collectors.toSet()));
         List<HistoryReport.Tablet> news = leading.stream()
@@ -56,14 +67,14 @@ final class LineageReporter {
                 .limit(MAX_TABLETS)
                 .map(this::describe)
                 .toList();
-        if (news.isEmpty()) {
+        if (news.isEmpty() || catalog.getVersion() == 0) {
             start();
             return;
         }
         controllers
                 .call(
                         KeeperMethods.REPORT_HISTORY,
-                        HistoryReport.newBuilder().addAllTablets(news).build(),
+                        HistoryReport.newBuilder().addAllTablets(news).setCatalogVersion(catalog.getVersion()).build(),
                         TIMEOUT)
                 .whenComplete((reply, failure) -> {
                     if (failure == null) {
@@ -80,7 +91,7 @@ final class LineageReporter {
                 .setTabletId(tablet.id())
                 .setKeys(Messages.of(tablet.range()))
                 .setLineage(isBranchTold(tablet) ? Lineages.abridge(tablet.lineage(), 1) : tablet.lineage())
-                .setWritten(tablet.lastWrite() != 0)
+                .setLastWrite(tablet.lastWrite())
                 .build();
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
@@ -110,7 +111,7 @@ public final class Abandonments {
             return host.create(heir.id(), heir);
         }
         FrozenTablet tablet = replica.tablet().freeze();
-        return writer.run(() -> save(tablet, request)).exceptionallyCompose(failure -> {
+        return writer.run(() -> save(tablet, request, "was forced")).exceptionallyCompose(failure -> {
             LOG.warn(
                     "The rows of tablet {} cannot be set aside yet: {}",
                     replica.id(),
@@ -123,7 +124,17 @@ public final class Abandonments {
         return environment.loop().after(RETRY).thenCompose(_ -> finish(replica, request));
     }
 
-    private void save(FrozenTablet tablet, AbandonReplicaRequest request) throws IOException {
+    /** Writes the rows of a replica whose tablet has gone on without them to a file, and leaves the replica as it is. */
+    CompletableFuture<Void> copyAside(Replica replica, TableDescriptor table) {
+        FrozenTablet tablet = replica.tablet().freeze();
+        AbandonReplicaRequest request = AbandonReplicaRequest.newBuilder()
+                .setTabletId(replica.id())
+                .setTable(table)
+                .build();
+        return writer.run(() -> save(tablet, request, "has gone back in time on other servers"));
+    }
+
+    private void save(FrozenTablet tablet, AbandonReplicaRequest request, String fate) throws IOException {
         try (tablet) {
             boolean isEmpty;
             try (RowCursor rows = tablet.rows(tablet.range(), HashBand.ALL)) {
@@ -132,12 +143,12 @@ public final class Abandonments {
             if (!isEmpty) {
                 aside.keep(
                         "tablet-%d-at-%d.rows".formatted(request.getTabletId(), tablet.at()),
-                        out -> write(tablet, request, out));
+                        out -> write(tablet, request, fate, out));
             }
         }
     }
 
-    private static String write(FrozenTablet tablet, AbandonReplicaRequest request, OutputStream file)
+    private static String write(FrozenTablet tablet, AbandonReplicaRequest request, String fate, OutputStream file)
             throws IOException {
         long all = 0;
         long later = 0;
@@ -156,11 +167,12 @@ public final class Abandonments {
             }
         }
         String note =
-                "%d rows of table \"%s\" from tablet %d, which was forced; %s; `minitable salvage FILE` prints them"
+                "%d rows of table \"%s\" from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
                         .formatted(
                                 all,
                                 request.getTable().getName(),
                                 request.getTabletId(),
+                                fate,
                                 request.getInheritedUntil() == 0
                                         ? "the table may lack all of them"
                                         : "%d were written after %s, and the table may lack those"

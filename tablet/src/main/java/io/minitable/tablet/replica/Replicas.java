@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
@@ -59,6 +60,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final TreeMap<Long, IncomingSnapshot> incoming = new TreeMap<>();
     private final Set<Long> fencedIds = new HashSet<>();
     private Runnable changeListener = () -> {};
+    private Consumer<Replica> retirementListener = _ -> {};
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
         this.environment = environment;
@@ -74,6 +76,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** The listener hears of every new leader, member, split and seal. It must not call back into a group. */
     public void onChange(Runnable listener) {
         changeListener = listener;
+    }
+
+    /** The listener sees each replica just before its state is destroyed or handed on. */
+    void beforeRetiring(Consumer<Replica> listener) {
+        retirementListener = listener;
     }
 
     void changed() {
@@ -244,6 +251,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     }
 
     private void retire(Replica replica) {
+        retirementListener.accept(replica);
         byId.remove(replica.id());
         byTableAndStart.computeIfPresent(replica.tableId(), (_, table) -> {
             table.remove(replica.range().start());

@@ -1,5 +1,7 @@
 package io.minitable.tablet.server;
 
+import io.minitable.tablet.replica.Recollections;
+import java.util.stream.Stream;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
@@ -39,14 +41,16 @@ public final class AdminService {
     private final ReplicationHost<List<WriteResult>> host;
     private final WarmUp warmUp;
     private final Abandonments abandonments;
+    private final Recollections recollections;
 
     public AdminService(
             Environment environment,
             Replicas replicas,
             ReplicationHost<List<WriteResult>> host,
             WarmUp warmUp,
-            Abandonments abandonments) {
+            Abandonments abandonments, Recollections recollections) {
         this.abandonments = abandonments;
+        this.recollections = recollections;
         this.environment = environment;
         this.replicas = replicas;
         this.host = host;
@@ -124,17 +128,19 @@ public final class AdminService {
     private CompletableFuture<TabletAdminResponse> deleteReplica(DeleteReplicaRequest request) {
         if (request.getTableDropped()) {
             host.dissolve(request.getTabletId());
-        } else {
-            TabletDescriptor current = request.getCurrent();
-            host.evict(
-                    request.getTabletId(),
-                    GroupMembers.newBuilder()
-                            .setIndex(current.getMembersIndex())
-                            .addAllVoters(current.getVotersList())
-                            .addAllLearners(current.getLearnersList())
-                            .build());
+            return answer(request.getTabletId(), Futures.done());
         }
-        return answer(request.getTabletId(), Futures.done());
+        TabletDescriptor current = request.getCurrent();
+        GroupMembers members = GroupMembers.newBuilder()
+                .setIndex(current.getMembersIndex())
+                .addAllVoters(current.getVotersList())
+                .addAllLearners(current.getLearnersList())
+                .build();
+        return answer(
+                request.getTabletId(),
+                recollections
+                        .keepIfLost(Stream.ofNullable(replicas.serving(request.getTabletId())).toList())
+                        .thenRun(() -> host.evict(request.getTabletId(), members)));
     }
 
     private CompletableFuture<InspectReplicaResponse> inspect(InspectReplicaRequest request) {

@@ -1,0 +1,111 @@
+package io.minitable.control.keeper;
+
+import io.minitable.protocol.HistoryKeeperState.Source;
+import io.minitable.core.KeyRangeMap.Part;
+import io.minitable.rpc.history.Witness.Verdict;
+import java.util.ArrayList;
+import java.util.function.Function;
+import io.minitable.protocol.HistoryKeeperState;
+import io.minitable.protocol.HistoryReport;
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
+import io.minitable.rpc.history.Lineages;
+import java.util.List;
+import io.minitable.protocol.LostWrites;
+import io.minitable.rpc.Messages;
+import java.util.function.Predicate;
+import io.minitable.protocol.Recollection;
+import io.minitable.rpc.history.Witness;
+import io.minitable.protocol.WitnessedKeys;
+
+/**
+ * The controllers' witness of one table. It also knows which tablet each lineage came from, because one that was given up
+ * always forks from its successor. The force has warned of that, so it is a loss only if a write is known to be missing.
+ */
+final class TableWitness {
+    private static final Source UNKNOWN = Source.getDefaultInstance();
+
+    private final Witness witness;
+    private final KeyRangeMap<Source> sources = new KeyRangeMap<>();
+
+    TableWitness(HistoryKeeperState.Table saved) {
+        witness = new Witness(saved.getWitnessedList(), Lineages.MAX_BRANCHES);
+        for (Source source : saved.getSourcesList()) {
+            sources.put(Messages.range(source.getKeys()), source.toBuilder().clearKeys().build());
+        }
+    }
+
+    /** Follows a leader's lineage, and gives what that has lost. */
+    List<LostWrites> hear(HistoryReport.Tablet tablet, List<Long> abandonedIds) {
+        KeyRange keys = Messages.range(tablet.getKeys());
+        Verdict verdict = witness.hear(keys, tablet.getLineage());
+        if (verdict == Verdict.Plain.WITNESS_BEHIND) {
+            witness.forget(keys);
+            verdict = witness.hear(keys, tablet.getLineage());
+        }
+        List<LostWrites> forks = verdict instanceof Verdict.Forked(List<LostWrites> all) ? all : List.of();
+        List<LostWrites> losses = forks.stream()
+                .filter(fork -> anySource(
+                        fork,
+                        source -> abandonedIds.contains(source.getTabletId())
+                                ? source.getLastWrite() > fork.getFrom()
+                                : source.getLastWrite() != 0 || source.getRecalled()))
+                .toList();
+        update(keys, source -> moveTo(source, tablet.getTabletId(), abandonedIds)
+                .setLastWrite(Math.max(source.getLastWrite(), tablet.getLastWrite())));
+        return losses;
+    }
+
+    /** Gives what the source has lost of a replica's memory. Whatever it may yet turn out to have lost is remembered. */
+    List<LostWrites> recall(Recollection recollection, List<Long> abandonedIds) {
+        List<LostWrites> losses = new ArrayList<>();
+        for (WitnessedKeys witnessed : recollection.getWitnessedList()) {
+            for (Part<Source> part : sourcesOf(Messages.range(witnessed.getKeys()))) {
+                boolean wasForced = part.value().getReplaced()
+                        || abandonedIds.contains(part.value().getTabletId());
+                if (!(wasForced && recollection.getPredatesForce())) {
+                    Witness.Recall recall = witness.recall(part.range(), witnessed.getLineage());
+                    recall.adopted().forEach(keys -> adopt(keys, recollection, abandonedIds));
+                    // The lineage of a tablet that was given up says nothing about its successor's.
+                    if (!abandonedIds.contains(part.value().getTabletId())) {
+                        losses.addAll(recall.losses());
+                    }
+                }
+            }
+        }
+        return losses;
+    }
+
+    private void adopt(KeyRange keys, Recollection recollection, List<Long> abandonedIds) {
+        update(keys, source -> (recollection.getTabletId() == 0
+                        ? source.toBuilder()
+                        : moveTo(source, recollection.getTabletId(), abandonedIds))
+                .setRecalled(source.getRecalled() || recollection.getStarted()));
+    }
+
+    private static Source.Builder moveTo(Source source, long tabletId, List<Long> abandonedIds) {
+        return source.toBuilder()
+                .setTabletId(tabletId)
+                .setReplaced(source.getReplaced() || abandonedIds.contains(source.getTabletId()));
+    }
+
+    private boolean anySource(LostWrites fork, Predicate<Source> test) {
+        return sources.overlapping(Messages.range(fork.getKeys())).stream().anyMatch(part -> test.test(part.value()));
+    }
+
+    private void update(KeyRange keys, Function<Source, Source.Builder> change) {
+        sourcesOf(keys).forEach(part -> sources.put(part.range(), change.apply(part.value()).build()));
+    }
+
+    private List<Part<Source>> sourcesOf(KeyRange keys) {
+        List<Part<Source>> parts = sources.within(keys);
+        sources.gaps(keys).forEach(gap -> parts.add(new Part<>(gap, UNKNOWN)));
+        return parts;
+    }
+
+    HistoryKeeperState.Table.Builder save() {
+        HistoryKeeperState.Table.Builder saved = HistoryKeeperState.Table.newBuilder().addAllWitnessed(witness.save());
+        sources.parts().forEach(part -> saved.addSources(part.value().toBuilder().setKeys(Messages.of(part.range()))));
+        return saved;
+    }
+}
