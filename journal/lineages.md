@@ -47,3 +47,30 @@ controllers commit one command a second for each tablet server that has had writ
   matters. The first two of a shard stay.
 - **A tablet that never started is replaced in ordinary faults**, with a new history. The controllers therefore begin to witness keys at their
   first write, and a replica sets old bands aside only if one had been ready.
+
+## Witnesses that were deleted unheard
+
+Three seeds of 120,000 lost writes in silence. The only survivor was a sample server that the restored catalog did not assign, and it
+deleted its store with its witness. The simulator had excused every shard that had changed since the copies. Asking instead "does any
+replica of this key survive?" led to three more cases, each confirmed by a scripted test that failed:
+
+- A sample that was made after the copies.
+- A sample server that returns after some other tablet was forced. It forgot all its lineages, not only the forced tablet's.
+- A tablet replica that was moved in after the copies. Tablet servers were no witnesses at all.
+
+| option | verdict |
+| --- | --- |
+| Set aside every store that loses its shard after a restore | It keeps the rows, and reports nothing. Kept for stores whose assignment is forgotten, since the controllers may be asked before they have heard the tablets. |
+| The replica asks the tablets' leaders | The same code as for segments, but deleting a shard then waits for every tablet, and tablet replicas would need a second way. |
+| Every node tells all that it has whenever the controllers skip versions | Misses a node that was down then, unless it is also done at each start. |
+| **A replica tells the controllers when no leader will speak for it** | Chosen. One rule and one message for both kinds of replica. It costs one command for each replica that moves. |
+
+The controllers now keep all 64 branches, since a witness that returns after four elections could not be judged. They also follow
+tablets that nobody has written to, or there would be nothing to compare with. One gap is left: a tablet server that crashes in the second
+between its group's replacing a replica and its report, if that replica had a leader until then.
+
+**The needless report after a forgotten force** was two old replicas that reached the restored controllers first. They elected a leader, whose
+empty branch then forked from the successor's. The controllers now note which tablet each lineage came from, and its last write.
+
+**A test that had lost its teeth.** `aLateMessageOfTheLostHistoryDoesNotBringItBack` compared the state before and after releasing the held
+messages, but the step before had already healed the network, and so released them. It now takes its baseline first, and fails if the witness's rule for late messages is removed.

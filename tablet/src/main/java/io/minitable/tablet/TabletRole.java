@@ -1,6 +1,5 @@
 package io.minitable.tablet;
 
-import io.minitable.tablet.replica.Recollections;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.replication.ReplicationHost;
@@ -18,6 +17,7 @@ import io.minitable.tablet.query.TabletQueryService;
 import io.minitable.tablet.replica.Abandonments;
 import io.minitable.tablet.replica.AsideFolder;
 import io.minitable.tablet.replica.ChangeLogTrimmer;
+import io.minitable.tablet.replica.Recollections;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.replica.StoreKeeper;

@@ -1,36 +1,33 @@
 package io.minitable.control.keeper;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import io.minitable.protocol.KeptTable;
-import java.util.Optional;
-import io.minitable.protocol.Recollection;
-import io.minitable.core.SqlState;
-import io.minitable.protocol.TableDescriptor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
-import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.HistoryKeeperState;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.HistoryReportReply;
+import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.Recollection;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.rpc.history.Witness;
-import io.minitable.rpc.history.Witness.Verdict;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +74,10 @@ public final class HistoryKeeper implements ControlPlugin {
                 report.toBuilder().setReceivedAt(context.clock().getNowMicros()).build();
         return context.propose(this, command.toByteString()).thenApply(reply -> {
             try {
-                return HistoryReportReply.newBuilder().mergeFrom(reply).setPauseMillis(pauseMillis).build();
+                return HistoryReportReply.newBuilder()
+                        .mergeFrom(reply)
+                        .setPauseMillis(pauseMillis)
+                        .build();
             } catch (InvalidProtocolBufferException e) {
                 throw new IllegalStateException(e);
             }
@@ -96,14 +96,17 @@ public final class HistoryKeeper implements ControlPlugin {
         List<LostWrites> found = new ArrayList<>();
         for (HistoryReport.Tablet tablet : report.getTabletsList()) {
             judge(catalog, tablet.getTableId(), tablet.getTabletId(), (witness, gone) -> witness.hear(tablet, gone))
-                    .forEach(loss -> found.add(
-                            loss.addNotes("the controllers had seen a later history").build()));
+                    .forEach(loss -> found.add(loss.addNotes("the controllers had seen a later history")
+                            .build()));
         }
         HistoryReportReply.Builder reply = HistoryReportReply.newBuilder();
         for (int position = 0; position < report.getRecollectionsCount(); position++) {
             Recollection memory = report.getRecollections(position);
             List<LostWrites.Builder> lost = judge(
-                    catalog, memory.getTableId(), memory.getTabletId(), (witness, gone) -> witness.recall(memory, gone));
+                    catalog,
+                    memory.getTableId(),
+                    memory.getTabletId(),
+                    (witness, gone) -> witness.recall(memory, gone));
             lost.forEach(loss -> found.add(loss.addNotes(memory.getNote()).build()));
             if (!lost.isEmpty()) {
                 reply.addForked(position);
@@ -162,8 +165,8 @@ public final class HistoryKeeper implements ControlPlugin {
     @Override
     public ByteString snapshot() {
         HistoryKeeperState.Builder state = HistoryKeeperState.newBuilder().addAllLosses(losses.all());
-        witnessByTable.forEach((tableId, witness) ->
-                state.addTables(witness.save().setTableId(tableId)));
+        witnessByTable.forEach(
+                (tableId, witness) -> state.addTables(witness.save().setTableId(tableId)));
         return state.build().toByteString();
     }
 
@@ -172,8 +175,7 @@ public final class HistoryKeeper implements ControlPlugin {
         HistoryKeeperState state = HistoryKeeperState.parseFrom(snapshot);
         losses.restore(state.getLossesList());
         witnessByTable.clear();
-        state.getTablesList()
-                .forEach(table -> witnessByTable.put(table.getTableId(), new TableWitness(table)));
+        state.getTablesList().forEach(table -> witnessByTable.put(table.getTableId(), new TableWitness(table)));
     }
 
     @Override

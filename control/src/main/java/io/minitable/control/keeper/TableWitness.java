@@ -1,22 +1,22 @@
 package io.minitable.control.keeper;
 
-import io.minitable.protocol.HistoryKeeperState.Source;
-import io.minitable.core.KeyRangeMap.Part;
-import io.minitable.rpc.history.Witness.Verdict;
-import java.util.ArrayList;
-import java.util.function.Function;
-import io.minitable.protocol.HistoryKeeperState;
-import io.minitable.protocol.HistoryReport;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
-import io.minitable.rpc.history.Lineages;
-import java.util.List;
+import io.minitable.core.KeyRangeMap.Part;
+import io.minitable.protocol.HistoryKeeperState;
+import io.minitable.protocol.HistoryKeeperState.Source;
+import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.LostWrites;
-import io.minitable.rpc.Messages;
-import java.util.function.Predicate;
 import io.minitable.protocol.Recollection;
-import io.minitable.rpc.history.Witness;
 import io.minitable.protocol.WitnessedKeys;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.history.Lineages;
+import io.minitable.rpc.history.Witness;
+import io.minitable.rpc.history.Witness.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The controllers' witness of one table. It also knows which tablet each lineage came from, because one that was given up
@@ -31,7 +31,9 @@ final class TableWitness {
     TableWitness(HistoryKeeperState.Table saved) {
         witness = new Witness(saved.getWitnessedList(), Lineages.MAX_BRANCHES);
         for (Source source : saved.getSourcesList()) {
-            sources.put(Messages.range(source.getKeys()), source.toBuilder().clearKeys().build());
+            sources.put(
+                    Messages.range(source.getKeys()),
+                    source.toBuilder().clearKeys().build());
         }
     }
 
@@ -51,8 +53,10 @@ final class TableWitness {
                                 ? source.getLastWrite() > fork.getFrom()
                                 : source.getLastWrite() != 0 || source.getRecalled()))
                 .toList();
-        update(keys, source -> moveTo(source, tablet.getTabletId(), abandonedIds)
-                .setLastWrite(Math.max(source.getLastWrite(), tablet.getLastWrite())));
+        update(
+                keys,
+                source -> moveTo(source, tablet.getTabletId(), abandonedIds)
+                        .setLastWrite(Math.max(source.getLastWrite(), tablet.getLastWrite())));
         return losses;
     }
 
@@ -77,10 +81,12 @@ final class TableWitness {
     }
 
     private void adopt(KeyRange keys, Recollection recollection, List<Long> abandonedIds) {
-        update(keys, source -> (recollection.getTabletId() == 0
-                        ? source.toBuilder()
-                        : moveTo(source, recollection.getTabletId(), abandonedIds))
-                .setRecalled(source.getRecalled() || recollection.getStarted()));
+        update(
+                keys,
+                source -> (recollection.getTabletId() == 0
+                                ? source.toBuilder()
+                                : moveTo(source, recollection.getTabletId(), abandonedIds))
+                        .setRecalled(source.getRecalled() || recollection.getStarted()));
     }
 
     private static Source.Builder moveTo(Source source, long tabletId, List<Long> abandonedIds) {
@@ -94,7 +100,9 @@ final class TableWitness {
     }
 
     private void update(KeyRange keys, Function<Source, Source.Builder> change) {
-        sourcesOf(keys).forEach(part -> sources.put(part.range(), change.apply(part.value()).build()));
+        sourcesOf(keys)
+                .forEach(part ->
+                        sources.put(part.range(), change.apply(part.value()).build()));
     }
 
     private List<Part<Source>> sourcesOf(KeyRange keys) {
@@ -104,8 +112,10 @@ final class TableWitness {
     }
 
     HistoryKeeperState.Table.Builder save() {
-        HistoryKeeperState.Table.Builder saved = HistoryKeeperState.Table.newBuilder().addAllWitnessed(witness.save());
-        sources.parts().forEach(part -> saved.addSources(part.value().toBuilder().setKeys(Messages.of(part.range()))));
+        HistoryKeeperState.Table.Builder saved =
+                HistoryKeeperState.Table.newBuilder().addAllWitnessed(witness.save());
+        sources.parts()
+                .forEach(part -> saved.addSources(part.value().toBuilder().setKeys(Messages.of(part.range()))));
         return saved;
     }
 }

@@ -158,7 +158,10 @@ final class TabletTracker {
 
     /** Whether its leader knows nothing of a split or a move that the directory has recorded. Only a force mends that. */
     boolean hasGoneBack(TabletDescriptor tablet) {
-        return status(tablet.getTabletId()).behindFor(isBehind(tablet), term.nowNanos()).compareTo(MAX_BEHIND) > 0;
+        return status(tablet.getTabletId())
+                        .behindFor(isBehind(tablet), term.nowNanos())
+                        .compareTo(MAX_BEHIND)
+                > 0;
     }
 
     /** Whether its leader's last report lacks a split or a move that the directory has recorded. */

@@ -1,11 +1,10 @@
 package io.minitable.lab.sim;
 
-import io.minitable.core.KeyRangeMap;
 import com.google.common.collect.Iterables;
 import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
-import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
@@ -140,7 +139,8 @@ final class Disasters {
     /** Only replicas know lineages. A key is excused if all that it has, of its tablet and of its samples, go back. */
     private void excuseWhatNoSurvivorKnows(Catalog before, List<SimulatedNode> victims) {
         Catalog now = cluster.catalog();
-        List<TabletRoute> routes = cluster.tablets().stream().map(TabletListing::getRoute).toList();
+        List<TabletRoute> routes =
+                cluster.tablets().stream().map(TabletListing::getRoute).toList();
         for (Catalog.Table table : Iterables.concat(before.tables(), now.tables())) {
             KeyRangeMap<Boolean> known = new KeyRangeMap<>();
             now.table(table.id()).stream()

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The operator during one disaster, who uses only the documented remedies and notes all that the cluster reports. */
 final class Rescuer {
@@ -90,8 +89,6 @@ final class Rescuer {
         }
         return false;
     }
-
-
 
     private void remedy() {
         List<SimulatedNode> halted =

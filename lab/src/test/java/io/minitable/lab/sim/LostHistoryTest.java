@@ -353,7 +353,8 @@ class LostHistoryTest {
         newcomer.revive();
 
         awaitReport(newcomer.name());
-        scene.cluster.await("a file of its rows", () -> !newcomer.disks().aside().isEmpty());
+        scene.cluster.await(
+                "a file of its rows", () -> !newcomer.disks().aside().isEmpty());
     }
 
     @Test

@@ -23,7 +23,6 @@ public final class Witness {
     private record Seen(
             List<Branch> branches, long last, @Nullable Branch lostBranch) {
 
-
         Lineage lineage() {
             return Lineages.of(branches, last);
         }
@@ -146,8 +145,6 @@ public final class Witness {
                         before,
                         new Seen(before.branches, Math.max(before.last, heard.getLast()), before.lostBranch));
     }
-
-
 
     public void forget(KeyRange keys) {
         seen.remove(keys);

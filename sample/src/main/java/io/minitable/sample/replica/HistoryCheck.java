@@ -1,21 +1,18 @@
 package io.minitable.sample.replica;
 
-import io.minitable.rpc.cluster.Catalog;
-import io.minitable.rpc.cluster.Cluster;
-import java.util.concurrent.CompletableFuture;
-import io.minitable.protocol.HistoryReportReply;
-import java.util.Optional;
-import io.minitable.protocol.Recollection;
-import java.util.stream.Stream;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.protocol.HistoryReport;
+import io.minitable.protocol.HistoryReportReply;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.Recollection;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.Witness;
@@ -23,6 +20,9 @@ import io.minitable.rpc.history.Witness.Verdict;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,6 +120,7 @@ final class HistoryCheck {
     }
 
     private String note(ShardReplica replica) {
-        return "%s had seen a later history in shard %d".formatted(environment.self().getName(), replica.shardId());
+        return "%s had seen a later history in shard %d"
+                .formatted(environment.self().getName(), replica.shardId());
     }
 }

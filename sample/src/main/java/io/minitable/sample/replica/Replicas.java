@@ -126,7 +126,8 @@ final class Replicas {
             for (ShardDescriptor shard : table.descriptor().getShardsList()) {
                 if (table.descriptor().getBandsCount() > 0
                         && shard.getReplicasList().stream().anyMatch(node -> node.getId() == self)) {
-                    assignments.put(shard.getId(), new Assignment(table, Messages.range(shard.getKeys()), from.version()));
+                    assignments.put(
+                            shard.getId(), new Assignment(table, Messages.range(shard.getKeys()), from.version()));
                 }
             }
         }

@@ -1,8 +1,5 @@
 package io.minitable.sample.replica;
 
-import io.minitable.rpc.cluster.Catalog;
-import java.util.Optional;
-import io.minitable.protocol.Recollection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.core.KeyRange;
@@ -10,15 +7,18 @@ import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.Recollection;
 import io.minitable.protocol.ShardHistoryRecord;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.Witness;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Which history a replica's rows belong to, and whether its store may be used. The record is saved before each
@@ -132,7 +132,9 @@ final class ShardHistory {
         boolean dropped = catalog.gaveOut(tableId)
                 && catalog.table(tableId).isEmpty()
                 && catalog.keptTable(tableId).isEmpty();
-        return Optional.of(recollection().toBuilder().setPredatesForce(predatesForce).build())
+        return Optional.of(recollection().toBuilder()
+                        .setPredatesForce(predatesForce)
+                        .build())
                 .filter(memory -> memory.getWitnessedCount() > 0 && !dropped && (served || !predatesForce));
     }
 

@@ -1,7 +1,5 @@
 package io.minitable.sample.replica;
 
-import io.minitable.protocol.HistoryReportReply;
-import io.minitable.protocol.Recollection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +23,9 @@ import io.minitable.protocol.Delivery;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.Gap;
+import io.minitable.protocol.HistoryReportReply;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.Recollection;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.Segment;
 import io.minitable.protocol.ShardDescriptor;

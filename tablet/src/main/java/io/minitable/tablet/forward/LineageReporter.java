@@ -1,10 +1,10 @@
 package io.minitable.tablet.forward;
 
-import io.minitable.protocol.CatalogState;
-import io.minitable.protocol.Skipped;
 import io.minitable.protocol.Branch;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.Lineage;
+import io.minitable.protocol.Skipped;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
@@ -74,7 +74,10 @@ final class LineageReporter {
         controllers
                 .call(
                         KeeperMethods.REPORT_HISTORY,
-                        HistoryReport.newBuilder().addAllTablets(news).setCatalogVersion(catalog.getVersion()).build(),
+                        HistoryReport.newBuilder()
+                                .addAllTablets(news)
+                                .setCatalogVersion(catalog.getVersion())
+                                .build(),
                         TIMEOUT)
                 .whenComplete((reply, failure) -> {
                     if (failure == null) {

@@ -1,12 +1,12 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbandonedRowsHeader;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -166,17 +166,16 @@ public final class Abandonments {
                 later += row.commitTimestamp() > request.getInheritedUntil() ? 1 : 0;
             }
         }
-        String note =
-                "%d rows of table \"%s\" from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
-                        .formatted(
-                                all,
-                                request.getTable().getName(),
-                                request.getTabletId(),
-                                fate,
-                                request.getInheritedUntil() == 0
-                                        ? "the table may lack all of them"
-                                        : "%d were written after %s, and the table may lack those"
-                                                .formatted(later, Micros.toInstant(request.getInheritedUntil())));
+        String note = "%d rows of table \"%s\" from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
+                .formatted(
+                        all,
+                        request.getTable().getName(),
+                        request.getTabletId(),
+                        fate,
+                        request.getInheritedUntil() == 0
+                                ? "the table may lack all of them"
+                                : "%d were written after %s, and the table may lack those"
+                                        .formatted(later, Micros.toInstant(request.getInheritedUntil())));
         LOG.warn("Set aside: {}", note);
         return note;
     }

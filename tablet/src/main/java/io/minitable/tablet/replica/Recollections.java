@@ -1,25 +1,25 @@
 package io.minitable.tablet.replica;
 
-import java.util.ArrayList;
-import io.minitable.rpc.cluster.Cluster;
-import java.util.concurrent.CompletableFuture;
-import io.minitable.rpc.cluster.ControllerChannel;
-import java.time.Duration;
-import io.minitable.rpc.Environment;
-import io.minitable.rpc.Futures;
-import java.util.HashMap;
+import com.google.common.collect.Lists;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.HistoryReportReply;
-import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.protocol.Lineage;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import io.minitable.rpc.Messages;
 import io.minitable.protocol.Recollection;
-import io.minitable.core.SqlState;
-import java.util.function.Supplier;
 import io.minitable.protocol.WitnessedKeys;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.methods.KeeperMethods;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Tells the controllers the lineages that no leader will: those of replicas that have none, or are destroyed. If their
@@ -72,7 +72,8 @@ public final class Recollections {
 
     private CompletableFuture<Void> tellOfTheLeaderless() {
         List<Replica> leaderless = replicas.all().stream()
-                .filter(replica -> replica.isServing() && replica.group().leader().isEmpty())
+                .filter(replica ->
+                        replica.isServing() && replica.group().leader().isEmpty())
                 .toList();
         CompletableFuture<Void> told = Futures.done();
         for (List<Replica> batch : Lists.partition(leaderless, MAX_PER_REPORT)) {

@@ -1,6 +1,5 @@
 package io.minitable.tablet.replica;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
@@ -38,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

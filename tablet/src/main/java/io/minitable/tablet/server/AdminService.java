@@ -1,7 +1,5 @@
 package io.minitable.tablet.server;
 
-import io.minitable.tablet.replica.Recollections;
-import java.util.stream.Stream;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
@@ -26,6 +24,7 @@ import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.tablet.replica.Abandonments;
+import io.minitable.tablet.replica.Recollections;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Tablet;
@@ -48,7 +47,8 @@ public final class AdminService {
             Replicas replicas,
             ReplicationHost<List<WriteResult>> host,
             WarmUp warmUp,
-            Abandonments abandonments, Recollections recollections) {
+            Abandonments abandonments,
+            Recollections recollections) {
         this.abandonments = abandonments;
         this.recollections = recollections;
         this.environment = environment;
@@ -130,6 +130,7 @@ public final class AdminService {
             host.dissolve(request.getTabletId());
             return answer(request.getTabletId(), Futures.done());
         }
+        Replica replica = replicas.serving(request.getTabletId());
         TabletDescriptor current = request.getCurrent();
         GroupMembers members = GroupMembers.newBuilder()
                 .setIndex(current.getMembersIndex())
@@ -139,7 +140,7 @@ public final class AdminService {
         return answer(
                 request.getTabletId(),
                 recollections
-                        .keepIfLost(Stream.ofNullable(replicas.serving(request.getTabletId())).toList())
+                        .keepIfLost(replica == null ? List.of() : List.of(replica))
                         .thenRun(() -> host.evict(request.getTabletId(), members)));
     }
 
