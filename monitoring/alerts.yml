@@ -55,6 +55,25 @@ groups:
         annotations:
           summary: "{{ $value }} forgotten tables or files that were set aside wait for an operator."
           description: They may be the last copy of acknowledged writes. minitable.kept_data says what each holds.
+      - alert: MinitableLogRepaired
+        expr: minitable_replication_log_damaged_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its log when it started."
+          description: The other replicas give back what was lost. Suspect its disk. The alert ends at the node's next start.
+      - alert: MinitableStoreRebuilt
+        expr: increase(minitable_sample_store_failures_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A sample's store on {{ $labels.instance }} failed, and was opened again or rebuilt.
+          description: The node's log gives the cause. Suspect its disk.
+      - alert: MinitableAnswersOld
+        expr: histogram_quantile(0.99, sum by (le) (rate(minitable_gateway_answer_age_seconds_bucket[5m]))) > 2.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: One answer in a hundred is more than 2.5 s old.
+          description: minitable.slow_statements shows slow panels, and the console what holds a watermark back.
       - alert: MinitableNodeDown
         expr: up{job="minitable"} == 0
         for: 2m

@@ -33,6 +33,9 @@ async function use(page, address) {
   assert.equal(await page.locator("#answer circle").count(), 9, "three labels, at two rates and on the source");
   assert.match(await page.locator("#answer svg").textContent(), /<img src=x>1: 1000 \(1000 to 1000\)/);
 
+  await page.locator("#histograms figcaption").getByText(/^Panel time: p50 /).waitFor();
+  await page.locator("#histograms figcaption").getByText(/^Answer age: p50 /).waitFor();
+
   await run('SELECT "<i>nothing</i>"');
   await page.locator("#answer").getByText('column "<i>nothing</i>" does not exist').waitFor();
 

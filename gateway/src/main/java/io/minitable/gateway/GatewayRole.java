@@ -6,6 +6,8 @@ import io.minitable.core.Settings;
 import io.minitable.gateway.backup.Backups;
 import io.minitable.gateway.login.Login;
 import io.minitable.gateway.login.Security;
+import io.minitable.gateway.peers.Gateways;
+import io.minitable.gateway.peers.RecentHistograms;
 import io.minitable.gateway.session.SessionRegistry;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.GatewayMeters;
@@ -13,6 +15,7 @@ import io.minitable.gateway.statement.KeyLocks;
 import io.minitable.gateway.statement.MemoryBudget;
 import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.Services;
+import io.minitable.gateway.statement.SlowStatements;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.gateway.wire.SqlServer;
 import io.minitable.rpc.Environment;
@@ -42,19 +45,23 @@ public final class GatewayRole implements Role {
         MinitableClient client = MinitableClient.on(
                 environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), ClientOptions.DEFAULTS);
         cluster.onCatalog(environment.loop(), client::follow);
+        Gateways gateways = new Gateways(environment, cluster);
+        OpenSessions open = new OpenSessions(environment, gateways);
+        RecentHistograms.serve(environment);
         Services services = new Services(
                 cluster,
                 new Controllers(environment, cluster),
                 client,
                 new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill")),
-                new Backups(environment, cluster, client),
+                new Backups(environment, cluster, client, gateways),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
                         settings.bytes("gateway.write_spool_disk", 16L << 30),
                         environment.meters()),
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, environment.meters()),
                 new KeyLocks(),
-                new OpenSessions(),
+                open,
+                new SlowStatements(environment, open, gateways),
                 meters,
                 security.adminPassword() != null);
         sessions = new SessionRegistry(

@@ -2,13 +2,13 @@ package io.minitable.gateway.backup;
 
 import io.minitable.client.MinitableClient;
 import io.minitable.control.ControlClient;
+import io.minitable.gateway.peers.Gateways;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupJobs;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.BackupMethods;
 import io.minitable.sql.fetch.Cancellation;
@@ -27,12 +27,11 @@ public final class Backups {
     /** A backup's snapshot lasts as long as the backup does. */
     private static final Duration SNAPSHOT_LIFETIME = Duration.ofDays(365);
 
-    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
-
     private final Environment environment;
     private final Cluster cluster;
     private final ControlClient controllers;
     private final MinitableClient client;
+    private final Gateways gateways;
     private final Snapshots snapshots;
     private final long partBytes;
     private final Set<Job> jobs = ConcurrentHashMap.newKeySet();
@@ -40,7 +39,8 @@ public final class Backups {
     /** What was backed up or restored. */
     public record Summary(long timestamp, long tables, long rows, long fileBytes) {}
 
-    public Backups(Environment environment, Cluster cluster, MinitableClient client) {
+    public Backups(Environment environment, Cluster cluster, MinitableClient client, Gateways gateways) {
+        this.gateways = gateways;
         this.environment = environment;
         this.cluster = cluster;
         this.controllers = new ControlClient(environment, cluster);
@@ -92,7 +92,7 @@ public final class Backups {
             Cancellation cancellation,
             Consumer<String> notices,
             Function<Job, Summary> work) {
-        var servers = new TabletServers(environment.rpc(), cancellation.await(addresses(NodeRole.TABLET)), location);
+        var servers = new TabletServers(environment.rpc(), cancellation.await(tabletServers()), location);
         var job = new Job(
                 BackupJob.newBuilder()
                         .setKind(kind)
@@ -112,25 +112,19 @@ public final class Backups {
 
     /** Those of all the gateways that answer. It does not block. */
     public CompletableFuture<List<BackupJob>> listJobs() {
-        return addresses(NodeRole.GATEWAY)
-                .thenCompose(gateways -> Futures.all(gateways.stream()
-                        .map(gateway -> environment
-                                .rpc()
-                                .call(gateway, BackupMethods.LIST_JOBS, Empty.getDefaultInstance(), LIST_TIMEOUT)
-                                .exceptionally(unreachable -> BackupJobs.getDefaultInstance()))
-                        .toList()))
-                .thenApply(answers -> answers.stream()
+        return gateways.askAll(BackupMethods.LIST_JOBS, Empty.getDefaultInstance())
+                .thenApply(gathered -> gathered.replies().stream()
                         .flatMap(answer -> answer.getJobsList().stream())
                         .toList());
     }
 
-    private CompletableFuture<List<String>> addresses(NodeRole role) {
+    private CompletableFuture<List<String>> tabletServers() {
         return controllers
                 .listNodes()
                 .thenApply(nodes -> nodes.stream()
                         .filter(node -> !node.getState().equals("gone"))
                         .map(NodeListing::getNode)
-                        .filter(node -> node.getRolesList().contains(role))
+                        .filter(node -> node.getRolesList().contains(NodeRole.TABLET))
                         .map(node -> node.getNode().getAddress())
                         .toList());
     }

@@ -7,9 +7,7 @@ import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.Setting;
 import io.minitable.gateway.settings.StartupSettings;
-import io.minitable.gateway.statement.OpenSessions.OpenSession;
 import io.minitable.gateway.statement.Rows;
-import io.minitable.gateway.statement.SessionState;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.value.Interval;
@@ -25,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The part of pg_catalog that describes schemas, databases, users, sessions, settings and time zones. */
+/** The part of pg_catalog that describes schemas, databases, users, settings and time zones. */
 final class PgServer {
     private static final long FIRST_DATABASE_OID = 5;
     private static final long BUILT_IN_USER_OID = 10;
@@ -59,10 +57,6 @@ final class PgServer {
                     "usesysid oid, usename name, usesuper bool, usecreatedb bool=f, userepl bool=f",
                     PgServer::users),
             table(
-                    "pg_stat_activity",
-                    "pid int4, datname name, usename name, application_name text, backend_start timestamptz, state text",
-                    view -> Rows.map(view.services().sessions().all(), session -> activity(session, view.session()))),
-            table(
                     "pg_timezone_names",
                     "name text, abbrev text, utc_offset interval, is_dst bool",
                     view -> Rows.map(
@@ -81,22 +75,6 @@ final class PgServer {
 
     private static @Nullable Object[] setting(Setting known, String value) {
         return row(known.name(), value, known.fallback(), value.equals(known.fallback()) ? "default" : "session");
-    }
-
-    private static @Nullable Object[] activity(OpenSession session, SessionState asker) {
-        SessionState state = session.state();
-        String doing = switch (state.transaction().status()) {
-            case NO_BLOCK -> "idle";
-            case FAILED -> "idle in transaction (aborted)";
-            default -> "idle in transaction";
-        };
-        return row(
-                state.processId(),
-                state.database(),
-                state.user(),
-                session.application(),
-                session.start(),
-                !session.isControlledBy(asker) ? null : session.work().isRunning() ? "active" : doing);
     }
 
     private static @Nullable Object[] zone(String name, Instant now) {

@@ -34,6 +34,10 @@ final class SessionView {
         return session;
     }
 
+    Cancellation cancellation() {
+        return cancellation;
+    }
+
     <T> T await(CompletableFuture<T> future) {
         return cancellation.await(future);
     }

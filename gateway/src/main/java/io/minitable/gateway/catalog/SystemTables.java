@@ -12,6 +12,7 @@ final class SystemTables {
                     PgRelations.TABLES,
                     PgTypes.TABLES,
                     PgServer.TABLES,
+                    SessionTables.TABLES,
                     AbsentTables.TABLES,
                     InformationSchema.TABLES,
                     ClusterTables.TABLES)

@@ -3,6 +3,7 @@ package io.minitable.gateway.session;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.OpenSessions;
+import io.minitable.gateway.statement.StatementText;
 import io.minitable.sql.fetch.Cancellation;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,6 +19,7 @@ final class Activity implements OpenSessions.Work {
     private final Runnable waker;
     private long deadlineNanos;
     private boolean hasDeadline;
+    private volatile StatementText statement = StatementText.NONE;
     private volatile @Nullable MinitableException termination;
 
     /** The waker ends the session's wait for its client. */
@@ -46,6 +48,15 @@ final class Activity implements OpenSessions.Work {
 
     private synchronized void leave() {
         running.pop();
+    }
+
+    void begin(String text) {
+        statement = StatementText.startingNow(text);
+    }
+
+    @Override
+    public StatementText statement() {
+        return statement;
     }
 
     /** Throws once the session has been terminated. */

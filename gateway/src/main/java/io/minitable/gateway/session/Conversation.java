@@ -3,6 +3,7 @@ package io.minitable.gateway.session;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.SessionState;
+import io.minitable.gateway.statement.StatementText;
 import io.minitable.gateway.wire.Formats;
 import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Message;
@@ -61,6 +62,7 @@ final class Conversation {
 
     private void runAll(String sql) {
         List<Statement> statements = Parser.parse(sql);
+        dispatcher.begin(StatementText.shown(sql, statements));
         if (statements.isEmpty()) {
             output.signal(Output.Signal.EMPTY_QUERY);
         }
@@ -103,9 +105,12 @@ final class Conversation {
         List<PgType> declared =
                 parse.parameterOids().stream().map(Conversation::parameterType).toList();
         return statements.isEmpty()
-                ? new Prepared(null, declared, null, 0)
+                ? new Prepared(null, declared, null, "", 0)
                 : dispatcher.prepare(
-                        statements.getFirst(), declared, parse.sql().length());
+                        statements.getFirst(),
+                        declared,
+                        StatementText.shown(parse.sql(), statements),
+                        parse.sql().length());
     }
 
     private static PgType parameterType(int oid) {
@@ -126,6 +131,7 @@ final class Conversation {
     }
 
     Portal portalOf(Message.Bind bind, Prepared statement) {
+        dispatcher.begin(statement.shownText());
         List<PgType> types = statement.parameterTypes();
         if (bind.parameters().size() != types.size()) {
             throw SqlState.PROTOCOL_VIOLATION.error("bind message supplies %d parameters, but the statement requires %d"
@@ -177,7 +183,7 @@ final class Conversation {
             output.signal(Output.Signal.EMPTY_QUERY);
             return;
         }
-        dispatcher.run(portal, () -> {
+        dispatcher.runTimed(portal, () -> {
             List<Table.Field> columns = portal.columns();
             if (describeFirst && columns != null) {
                 output.rowDescription(columns, portal.formats());

@@ -110,7 +110,9 @@ final class CursorCommands {
         List<PgType> declared = prepare.parameterTypes().stream()
                 .map(name -> Binder.sqlType(name).kind())
                 .toList();
-        prepared.add(prepare.name(), dispatcher.prepare(prepare.statement(), declared, ASSUMED_TEXT_LENGTH));
+        prepared.add(
+                prepare.name(),
+                dispatcher.prepare(prepare.statement(), declared, "EXECUTE " + prepare.name(), ASSUMED_TEXT_LENGTH));
     }
 
     private Plan execute(Statement.Execute execute, Parameters parameters, StatementContext context) {

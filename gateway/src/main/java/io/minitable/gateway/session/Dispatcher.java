@@ -32,7 +32,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Plans each statement with the class for its kind, and runs it where it can be cancelled. */
 final class Dispatcher {
@@ -64,7 +66,7 @@ final class Dispatcher {
         this.cursorCommands = new CursorCommands(this, portals, prepared);
     }
 
-    Prepared prepare(Statement statement, List<PgType> declared, int textLength) {
+    Prepared prepare(Statement statement, List<PgType> declared, String shownText, int textLength) {
         requireUsable(statement);
         Cancellation cancellation = new Cancellation();
         Plan plan = activity.run(
@@ -76,7 +78,36 @@ final class Dispatcher {
         types.addAll(declared.subList(Math.min(types.size(), declared.size()), declared.size()));
         // The client sends a name for a parameter such as $1::regclass, and the cast looks it up.
         types.replaceAll(type -> type.isObjectName() ? PgType.TEXT : type);
-        return new Prepared(statement, types, plan.columns(), textLength);
+        return new Prepared(statement, types, plan.columns(), shownText, textLength);
+    }
+
+    /** Shows this text to other sessions, from now until the next. */
+    void begin(String shownText) {
+        activity.begin(shownText);
+    }
+
+    /** As {@link #run}, for what the client itself has asked for, which is timed. */
+    void runTimed(Portal portal, Runnable reader) {
+        Prepared prepared = portal.prepared();
+        if (prepared != null) {
+            begin(prepared.shownText());
+        }
+        long startNanos = System.nanoTime();
+        try {
+            run(portal, reader);
+        } catch (MinitableException failure) {
+            ended(portal, startNanos, failure.state());
+            throw failure;
+        }
+        ended(portal, startNanos, null);
+    }
+
+    private void ended(Portal portal, long startNanos, @Nullable SqlState error) {
+        long tookNanos = System.nanoTime() - startNanos;
+        if (portal.statement() instanceof Statement.Write) {
+            services.meters().writeLatency().record(tookNanos, TimeUnit.NANOSECONDS);
+        }
+        services.slowStatements().ended(session, tookNanos, error);
     }
 
     /** Starts the portal if it has not started, and then lets the reader take rows from it. */
@@ -122,7 +153,12 @@ final class Dispatcher {
     Optional<String> awaitTag(Portal portal, LoneWrite write, CompletableFuture<WriteResult> outcome) {
         Optional<String> tag =
                 activity.run(portal.cancellation(), session.settings().changeTimeout(), () -> write.awaitTag(outcome));
-        tag.ifPresent(_ -> services.meters().statements().increment());
+        if (tag.isPresent()) {
+            services.meters().statements().increment();
+            services.meters()
+                    .writeLatency()
+                    .record(System.nanoTime() - activity.statement().startedNanos(), TimeUnit.NANOSECONDS);
+        }
         return tag;
     }
 

@@ -37,6 +37,12 @@ final class Portal implements AutoCloseable {
         return statement;
     }
 
+    /** Null for a statement of a query string or a cursor, whose text the session knows. */
+    @Nullable
+    Prepared prepared() {
+        return prepared;
+    }
+
     Parameters parameters() {
         return parameters;
     }

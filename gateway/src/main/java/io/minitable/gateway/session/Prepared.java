@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statement null if the text was empty
  * @param columns null if it returns no rows
+ * @param shownText what other sessions see while it runs
  */
 record Prepared(
         @Nullable Statement statement,
         List<PgType> parameterTypes,
         @Nullable List<Table.Field> columns,
+        String shownText,
         int textLength) {
 
     /** The client has been told the columns, and would misread others. */

@@ -76,7 +76,7 @@ public final class SessionRegistry implements Sessions {
         try {
             SessionState state = login.logIn(processId, connection, parameters);
             state.settings().reportChanges(connection.output()::parameterStatus);
-            services.sessions().add(state, entry.activity());
+            services.sessions().add(state, entry.secret(), entry.activity());
             connection.output().cancelKey(processId, entry.secret());
             new Session(services, state, entry.activity()).serve();
         } catch (Disconnected gone) {
@@ -94,10 +94,7 @@ public final class SessionRegistry implements Sessions {
 
     @Override
     public void cancel(int processId, int secret) {
-        Entry entry = byProcessId.get(processId);
-        if (entry != null && entry.secret() == secret) {
-            entry.activity().cancel(SqlState.QUERY_CANCELED.error("canceling statement due to user request"));
-        }
+        services.sessions().cancel(processId, secret);
     }
 
     /** Called often by one timer, which costs less than a timer for each statement. */

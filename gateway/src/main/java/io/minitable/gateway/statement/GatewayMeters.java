@@ -3,7 +3,9 @@ package io.minitable.gateway.statement;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.Histogram;
 import java.util.Map;
 
 /** What a gateway counts. */
@@ -12,9 +14,11 @@ public final class GatewayMeters {
     private final Counter statements;
     private final Counter rowsWritten;
     private final Counter rowsRetried;
+    private final Timer writeLatency;
 
     public GatewayMeters(MeterRegistry registry) {
         this.registry = registry;
+        writeLatency = Histogram.WRITE_LATENCY.in(registry);
         statements = counter("statements", "SQL statements started").register(registry);
         rowsWritten = counter("rows.written", "Rows changed through SQL").register(registry);
         rowsRetried = counter("rows.retried", "Rows computed again because another write came first")
@@ -31,6 +35,10 @@ public final class GatewayMeters {
 
     public Counter rowsRetried() {
         return rowsRetried;
+    }
+
+    public Timer writeLatency() {
+        return writeLatency;
     }
 
     public void countError(SqlState state) {

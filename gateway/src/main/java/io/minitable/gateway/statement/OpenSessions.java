@@ -1,18 +1,39 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.gateway.peers.Gateways;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.ListSessionsRequest;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.SessionList;
+import io.minitable.protocol.SessionListing;
+import io.minitable.protocol.StopSessionRequest;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.methods.GatewayMethods;
+import io.minitable.sql.fetch.Cancellation;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
-/** The sessions that are logged in to this gateway, as other sessions may see and stop them. */
+/** The sessions that are logged in to any gateway, as other sessions may see and stop them. */
 public final class OpenSessions {
+    /** Anyone who can connect may send a cancel request, so only this many at once are passed on. */
+    private static final int MAX_RELAYED = 64;
+
     /** What a session is running. Any thread may call it. */
     public interface Work {
         boolean isRunning();
+
+        /** The running statement, or else the last one. */
+        StatementText statement();
 
         /** Stops the running statement, if there is one. */
         void cancel(MinitableException reason);
@@ -21,34 +42,113 @@ public final class OpenSessions {
         void terminate(MinitableException reason);
     }
 
-    /** The application has the name that it gave when it logged in. */
-    public record OpenSession(SessionState state, String application, Instant start, Work work) {
-        public boolean isControlledBy(SessionState other) {
-            return other.user().equals(state.user()) || other.privilege().get() == Privilege.ADMIN;
-        }
+    private record Local(SessionState state, int secret, SessionListing fixed, Work work) {}
+
+    private final Map<Integer, Local> byProcessId = new ConcurrentHashMap<>();
+    private final Semaphore relays = new Semaphore(MAX_RELAYED);
+    private final NodeRef self;
+    private final Gateways gateways;
+
+    public OpenSessions(Environment environment, Gateways gateways) {
+        this.self = environment.self();
+        this.gateways = gateways;
+        environment
+                .rpc()
+                .serve(
+                        GatewayMethods.LIST_SESSIONS,
+                        request -> CompletableFuture.completedFuture(list(request.getUser())));
+        environment.rpc().receive(GatewayMethods.STOP_SESSION, this::stopHere);
     }
 
-    private final Map<Integer, OpenSession> byProcessId = new ConcurrentHashMap<>();
-
-    public void add(SessionState state, Work work) {
-        byProcessId.put(
-                state.processId(),
-                new OpenSession(
-                        state,
-                        state.settings().get("application_name"),
-                        Instant.now().truncatedTo(ChronoUnit.MICROS),
-                        work));
+    /** The application keeps the name that it gave when it logged in. */
+    public void add(SessionState state, int secret, Work work) {
+        InetSocketAddress client = state.connection().clientAddress();
+        SessionListing fixed = SessionListing.newBuilder()
+                .setProcessId(state.processId())
+                .setGateway(self.getName())
+                .setGatewayAddress(self.getAddress())
+                .setDatabase(state.database())
+                .setUser(state.user())
+                .setApplication(state.settings().get("application_name"))
+                .setClientHost(NetUtil.toAddressString(client.getAddress()))
+                .setClientPort(client.getPort())
+                .setStarted(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
+                .build();
+        byProcessId.put(state.processId(), new Local(state, secret, fixed, work));
     }
 
     public void remove(int processId) {
         byProcessId.remove(processId);
     }
 
-    public List<OpenSession> all() {
-        return List.copyOf(byProcessId.values());
+    /** One user's sessions on all gateways, or with an empty name everyone's. */
+    public List<SessionListing> everywhere(String user, SessionState asker, Cancellation cancellation) {
+        var request = ListSessionsRequest.newBuilder().setUser(user).build();
+        return asker.replies(cancellation.await(gateways.askAll(GatewayMethods.LIST_SESSIONS, request))).stream()
+                .flatMap(reply -> reply.getSessionsList().stream())
+                .toList();
     }
 
-    Optional<OpenSession> find(int processId) {
-        return Optional.ofNullable(byProcessId.get(processId));
+    void stop(SessionListing session, boolean terminate, Cancellation cancellation) {
+        var request = StopSessionRequest.newBuilder()
+                .setProcessId(session.getProcessId())
+                .setTerminate(terminate)
+                .build();
+        Empty _ = cancellation.await(gateways.ask(session.getGatewayAddress(), GatewayMethods.STOP_SESSION, request));
+    }
+
+    /** Carries out a client's cancel request, which a load balancer may have given to any gateway. It does not block. */
+    public void cancel(int processId, int secret) {
+        var request = StopSessionRequest.newBuilder()
+                .setProcessId(processId)
+                .setSecret(secret)
+                .build();
+        if (byProcessId.containsKey(processId)) {
+            stopHere(request);
+        } else if (relays.tryAcquire()) {
+            var _ = gateways.askAll(GatewayMethods.STOP_SESSION, request).whenComplete((_, _) -> relays.release());
+        }
+    }
+
+    private void stopHere(StopSessionRequest request) {
+        Local session = byProcessId.get(request.getProcessId());
+        if (session == null || (request.hasSecret() && request.getSecret() != session.secret())) {
+            return;
+        }
+        if (request.getTerminate()) {
+            session.work()
+                    .terminate(new SqlState("57P01").error("terminating connection due to administrator command"));
+        } else {
+            session.work().cancel(SqlState.QUERY_CANCELED.error("canceling statement due to user request"));
+        }
+    }
+
+    private SessionList list(String user) {
+        return SessionList.newBuilder()
+                .addAllSessions(byProcessId.values().stream()
+                        .filter(session ->
+                                user.isEmpty() || user.equals(session.state().user()))
+                        .map(OpenSessions::listing)
+                        .toList())
+                .build();
+    }
+
+    /** For the session's own thread. */
+    SessionListing listing(SessionState state) {
+        return listing(Objects.requireNonNull(byProcessId.get(state.processId())));
+    }
+
+    private static SessionListing listing(Local session) {
+        String idle = switch (session.state().transaction().status()) {
+            case NO_BLOCK -> "idle";
+            case FAILED -> "idle in transaction (aborted)";
+            default -> "idle in transaction";
+        };
+        StatementText statement = session.work().statement();
+        return session.fixed().toBuilder()
+                .setState(session.work().isRunning() ? "active" : idle)
+                .setQuery(statement.text())
+                .setQueryStarted(statement.startedMicros())
+                .build();
     }
 }

@@ -7,6 +7,7 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.TextValues;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,9 +32,14 @@ public final class Queries {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("only queries can be explained");
         }
         explain.options().forEach(Queries::requireSupported);
+        boolean analyzes =
+                TextValues.parseBoolean(String.join(",", explain.options().getOrDefault("analyze", List.of("off"))));
         BoundQuery bound = Binder.bindQuery(query, context.namespace(), parameters);
         return new Plan(bound.parameterTypes(), Plan.textFields("QUERY PLAN"), () -> {
-            List<String> lines = context.services().queries().explain(bound, context.queryContext());
+            List<String> lines = new ArrayList<>(context.services().queries().explain(bound, context.queryContext()));
+            if (analyzes) {
+                lines.addAll(Analysis.of(bound, context));
+            }
             return Result.of("EXPLAIN", Rows.map(lines, line -> Rows.row(line)));
         });
     }
@@ -41,7 +47,7 @@ public final class Queries {
     private static void requireSupported(String option, List<String> values) {
         String value = String.join(",", values);
         boolean supported = switch (option) {
-            case "verbose", "costs" -> true;
+            case "analyze", "verbose", "costs", "timing", "summary" -> true;
             case "format" -> value.equalsIgnoreCase("text");
             default -> !TextValues.parseBoolean(value);
         };

@@ -20,5 +20,6 @@ public record Services(
         MemoryBudget memory,
         KeyLocks keyLocks,
         OpenSessions sessions,
+        SlowStatements slowStatements,
         GatewayMeters meters,
         boolean hasAdminPasswordFile) {}

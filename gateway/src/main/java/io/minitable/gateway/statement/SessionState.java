@@ -1,11 +1,13 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.SqlState;
+import io.minitable.gateway.peers.Gateways;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.sql.execute.SeenWatermark;
 import java.time.Clock;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -39,6 +41,19 @@ public record SessionState(
         if (!settings.get(KnownSettings.MIN_MESSAGES).equals("error")) {
             connection.output().warning(state, message);
         }
+    }
+
+    /** Whether this session may see and stop the statements of that user. */
+    public boolean controls(String other) {
+        return user.equals(other) || privilege.get() == Privilege.ADMIN;
+    }
+
+    /** What the gateways have answered. The client is warned of those that have not. */
+    <R> List<R> replies(Gateways.Replies<R> gathered) {
+        gathered.silent()
+                .forEach(address ->
+                        warn(new SqlState("01000"), "the gateway at " + address + " does not answer, and is left out"));
+        return gathered.replies();
     }
 
     public void require(Privilege needed, String command) {

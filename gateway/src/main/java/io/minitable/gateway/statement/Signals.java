@@ -1,7 +1,8 @@
 package io.minitable.gateway.statement;
 
+import com.google.common.base.Suppliers;
 import io.minitable.core.SqlState;
-import io.minitable.gateway.statement.OpenSessions.OpenSession;
+import io.minitable.protocol.SessionListing;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Parameters;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,32 +67,38 @@ public final class Signals {
     }
 
     private static Rows signalling(String function, Rows processIds, StatementContext context) {
+        Supplier<List<SessionListing>> sessions = Suppliers.memoize(
+                () -> context.services().sessions().everywhere("", context.session(), context.cancellation()));
         return Rows.of(
                 () -> {
                     @Nullable Object[] row = processIds.next();
                     if (row != null && row[0] instanceof Integer processId) {
-                        row[0] = signal(function, processId, context);
+                        row[0] = signal(function, processId, sessions.get(), context);
                     }
                     return row;
                 },
                 processIds::close);
     }
 
-    private static boolean signal(String function, int processId, StatementContext context) {
-        OpenSession target = context.services().sessions().find(processId).orElse(null);
-        if (target == null) {
-            context.session().warn(new SqlState("01000"), "PID " + processId + " is not a session of this gateway");
+    private static boolean signal(
+            String function, int processId, List<SessionListing> sessions, StatementContext context) {
+        List<SessionListing> targets = sessions.stream()
+                .filter(session -> session.getProcessId() == processId)
+                .toList();
+        if (targets.size() != 1) {
+            // Each gateway draws its ids at random, so two can be the same.
+            context.session()
+                    .warn(
+                            new SqlState("01000"),
+                            "PID " + processId
+                                    + (targets.isEmpty() ? " is not a session" : " is a session on two gateways"));
             return false;
         }
-        if (!target.isControlledBy(context.session())) {
+        if (!context.session().controls(targets.getFirst().getUser())) {
             throw SqlState.INSUFFICIENT_PRIVILEGE.error(
                     "permission denied for " + function, "Only an admin may stop the sessions of other users.");
         }
-        if (function.equals(CANCEL)) {
-            target.work().cancel(SqlState.QUERY_CANCELED.error("canceling statement due to user request"));
-        } else {
-            target.work().terminate(new SqlState("57P01").error("terminating connection due to administrator command"));
-        }
+        context.services().sessions().stop(targets.getFirst(), function.equals(TERMINATE), context.cancellation());
         return true;
     }
 }

@@ -1,20 +1,28 @@
 package io.minitable.node.console;
 
+import com.google.common.collect.Streams;
 import io.minitable.control.ControlClient;
 import io.minitable.control.SampleProgress;
 import io.minitable.core.Key;
+import io.minitable.gateway.peers.Gateways;
 import io.minitable.node.NodeSummary;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TableSampleStatus;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Histogram;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.methods.GatewayMethods;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Gathers what the console's page shows. */
 final class Overview {
@@ -23,8 +31,17 @@ final class Overview {
     private final Cluster cluster;
     private final ControlClient controllers;
     private final SampleTrends trends;
+    private final Gateways gateways;
 
-    record Page(List<TableRow> tables, List<NodeSummary> nodes, List<TabletRow> tablets, int tabletCount) {}
+    /** Counts of all gateways. Each is of the values up to the bound in the same place, and the last is of all. */
+    record HistogramRow(String name, List<Long> boundsMillis, List<Long> counts) {}
+
+    record Page(
+            List<HistogramRow> histograms,
+            List<TableRow> tables,
+            List<NodeSummary> nodes,
+            List<TabletRow> tablets,
+            int tabletCount) {}
 
     record TableRow(
             String name,
@@ -51,12 +68,14 @@ final class Overview {
     Overview(Environment environment, Cluster cluster) {
         this.cluster = cluster;
         this.controllers = new ControlClient(environment, cluster);
+        this.gateways = new Gateways(environment, cluster);
         this.trends = new SampleTrends(environment, cluster);
     }
 
     Page read() {
         List<TabletListing> tablets = Futures.await(controllers.listTablets());
         return new Page(
+                histograms(),
                 cluster.catalog().tables().stream().map(this::row).toList(),
                 Futures.await(controllers.listNodes()).stream()
                         .map(NodeSummary::of)
@@ -67,6 +86,21 @@ final class Overview {
                         .map(Overview::row)
                         .toList(),
                 tablets.size());
+    }
+
+    private List<HistogramRow> histograms() {
+        Map<String, List<Long>> totals = new LinkedHashMap<>();
+        Futures.await(gateways.askAll(GatewayMethods.RECENT_HISTOGRAMS, Empty.getDefaultInstance())).replies().stream()
+                .flatMap(reply -> reply.getHistogramsList().stream())
+                .forEach(histogram -> totals.merge(
+                        histogram.getName(),
+                        histogram.getCountsList(),
+                        (first, second) -> Streams.zip(first.stream(), second.stream(), Long::sum)
+                                .toList()));
+        List<Long> bounds = Histogram.BOUNDS.stream().map(Duration::toMillis).toList();
+        return totals.entrySet().stream()
+                .map(total -> new HistogramRow(total.getKey(), bounds, total.getValue()))
+                .toList();
     }
 
     private TableRow row(Catalog.Table table) {

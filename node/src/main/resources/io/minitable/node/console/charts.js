@@ -49,6 +49,43 @@ export function trendChart(caption, series) {
   );
 }
 
+const duration = (millis) => (millis < 1000 ? `${millis} ms` : `${millis / 1000} s`);
+
+/** A bar for each bucket. Each count includes those before it, and the last one has no bound. */
+export function histogramChart(title, boundsMillis, counts) {
+  const [width, height, bottom] = [360, 130, 20];
+  const total = counts.at(-1);
+  const label = (index) =>
+    index < boundsMillis.length ? `up to ${duration(boundsMillis[index])}` : `over ${duration(boundsMillis.at(-1))}`;
+  const quantile = (share) => label(counts.findIndex((count) => count >= share * total));
+  const caption = total > 0 ? `${title}: p50 ${quantile(0.5)}, p99 ${quantile(0.99)}` : `${title}: none`;
+  const sizes = counts.map((count, index) => Math.max(0, count - (counts[index - 1] ?? 0)));
+  const step = width / counts.length;
+  const y = scale(0, Math.max(...sizes), height - bottom, 8);
+  return html(
+    "figure",
+    {},
+    html("figcaption", {}, caption),
+    svg(
+      "svg",
+      { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": caption, class: seriesClass(0) },
+      svg("line", { class: "grid", x1: 0, x2: width, y1: y(0), y2: y(0) }),
+      sizes.map((size, index) =>
+        svg(
+          "rect",
+          { class: "dot", x: index * step + 1, width: step - 2, y: y(size), height: y(0) - y(size) },
+          svg("title", {}, `${label(index)}: ${size}`),
+        ),
+      ),
+      boundsMillis.flatMap((bound, index) =>
+        Number.isInteger(Math.log10(bound))
+          ? [svg("text", { x: (index + 1) * step, y: height - 4, "text-anchor": "middle" }, duration(bound))]
+          : [],
+      ),
+    ),
+  );
+}
+
 /**
  * A band for each label, with a dot and an error bar for each series. A series maps labels to { value, low, high }.
  * A side that is null is unbounded, and runs to the edge.

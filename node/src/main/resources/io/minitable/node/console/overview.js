@@ -1,4 +1,4 @@
-import { seriesClass, trendChart } from "./charts.js";
+import { histogramChart, seriesClass, trendChart } from "./charts.js";
 import { compact, html, request, table, whole } from "./elements.js";
 
 /** The outcome of the audit that was last started from this page, for each table. */
@@ -79,13 +79,19 @@ const TABLET_COLUMNS = [
   ["State", (tablet) => state([tablet.state, tablet.detail].filter(Boolean).join(": "), tablet.state === "ready")],
 ];
 
-export function showOverview({ tables, nodes, tablets, tabletCount }) {
+const HISTOGRAM_TITLES = { ANSWER_AGE: "Answer age", PANEL_TIME: "Panel time", WRITE_LATENCY: "SQL write latency" };
+
+export function showOverview({ histograms, tables, nodes, tablets, tabletCount }) {
   const show = (id, ...content) => document.getElementById(id).replaceChildren(...content);
   const cards = tables.filter(({ samples }) => samples.length > 0).map(sampleCard);
   const none = html("section", {}, "No table has a sample yet. Make one with CALL minitable.create_sample('docs', '1%').");
   const up = nodes.filter((node) => node.state === "up").length;
   show("summary", `Nodes up: ${up} of ${nodes.length}. Tables: ${tables.length}. Tablets: ${whole(tabletCount)}.`);
   show("samples", ...(cards.length > 0 ? cards : [none]));
+  show(
+    "histograms",
+    ...histograms.map(({ name, boundsMillis, counts }) => histogramChart(HISTOGRAM_TITLES[name], boundsMillis, counts)),
+  );
   show("nodes", table(NODE_COLUMNS, nodes));
   show(
     "tablets",

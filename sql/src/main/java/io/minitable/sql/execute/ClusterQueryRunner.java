@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Histogram;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
@@ -54,6 +57,8 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
     private final Counter retries;
+    private final Timer answerAge;
+    private final Timer panelTime;
 
     /** Starts an engine that spills to the directory. */
     public ClusterQueryRunner(Environment environment, Cluster cluster, MinitableClient client, Path directory) {
@@ -70,6 +75,8 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.maxDimensionRows = settings.orZero().count("gateway.dimension_rows", 3_000_000);
         this.tailFetcher = new TailFetcher(environment, cluster);
         this.admission = new Admission(settings, meters);
+        this.answerAge = Histogram.ANSWER_AGE.in(meters);
+        this.panelTime = Histogram.PANEL_TIME.in(meters);
         this.retries = Counter.builder("minitable.gateway.sample.retries")
                 .description(
                         "Sample queries started again because no replica of a shard answered, or they took too long in a crowd")
@@ -97,6 +104,10 @@ public final class ClusterQueryRunner implements QueryRunner {
         if (query.origins().rates().isEmpty()) {
             return engines.start(context.cancellation(), execution -> answer(query, null, execution, context));
         }
+        return requireNonNull(panelTime.record(() -> openSamples(query, context)));
+    }
+
+    private Answer openSamples(PreparedQuery query, QueryContext context) {
         // This may wait for tablets to be scanned, so it comes before the watermark starts to age.
         Map<StoredColumn, ColumnTail> tails =
                 tailFetcher.fetch(query.estimates().inquiry().columns(), context.cancellation());
@@ -172,6 +183,7 @@ public final class ClusterQueryRunner implements QueryRunner {
             }
             if (context.settings().readAt().isEmpty()) {
                 remember(view.watermark(), query, answer, context);
+                answerAge.record(certified.ageMillis(), TimeUnit.MILLISECONDS);
             }
         } else if (execution.usesEngine()
                 || plan.reads().stream()
@@ -189,7 +201,8 @@ public final class ClusterQueryRunner implements QueryRunner {
             @Nullable SampleView view,
             QueryContext context) {
         ReadSettings settings = context.settings();
-        var options = new SourceReader.Options(settings.readAt(), context.snapshot(), settings.allowLargeScans());
+        var options = new SourceReader.Options(
+                settings.readAt(), context.snapshot(), settings.allowLargeScans(), context.trace());
         try (var reading = source.new Reading(plan.allReads(), options, context.cancellation())) {
             plans.feed(
                     execution,

@@ -3,6 +3,7 @@ package io.minitable.sql.execute;
 import io.minitable.engine.query.Requester;
 import io.minitable.sql.fetch.BlockSnapshot;
 import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.Trace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +18,19 @@ public record QueryContext(
         @Nullable BlockSnapshot snapshot,
         SeenWatermark seen,
         Requester requester,
-        Cancellation cancellation) {}
+        Cancellation cancellation,
+        Trace trace) {
+    public QueryContext(
+            ReadSettings settings,
+            @Nullable WatermarkPin pin,
+            @Nullable BlockSnapshot snapshot,
+            SeenWatermark seen,
+            Requester requester,
+            Cancellation cancellation) {
+        this(settings, pin, snapshot, seen, requester, cancellation, Trace.NONE);
+    }
+
+    public QueryContext tracedBy(Trace listener) {
+        return new QueryContext(settings, pin, snapshot, seen, requester, cancellation, listener);
+    }
+}

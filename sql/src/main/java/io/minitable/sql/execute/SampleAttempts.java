@@ -89,7 +89,13 @@ final class SampleAttempts {
     /** The view's test of freshness is run every few milliseconds while shards work. */
     private SampleView notingCrowd(SampleView view) {
         return new SampleView(
-                view.reading(), view.watermark(), view.giveUpNanos(), view.requester(), weight > 1, () -> {
+                view.reading(),
+                view.watermark(),
+                view.giveUpNanos(),
+                view.requester(),
+                view.trace(),
+                weight > 1,
+                () -> {
                     crowd.accumulateAndGet(turns.slowLoad(), Math::max);
                     view.requireFresh().run();
                 });

@@ -154,6 +154,7 @@ final class WatermarkChoice {
                 watermark,
                 giveUpNanos(),
                 context.requester(),
+                context.trace(),
                 false,
                 () -> Freshness.now(reading, watermark, settings).requireAcceptedSince(first, settings));
     }

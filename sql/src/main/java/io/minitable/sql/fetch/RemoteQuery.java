@@ -4,12 +4,14 @@ import io.minitable.core.MinitableException;
 import io.minitable.protocol.QueryPage;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.NoAnswerException;
+import io.minitable.sql.plan.Read;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One partial query on one server. */
 final class RemoteQuery implements AutoCloseable {
@@ -23,11 +25,19 @@ final class RemoteQuery implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private CompletableFuture<QueryPage> page;
     private int pageNumber;
+    private volatile long arrivedNanos;
 
     /** Starts the query, by a call that is given the query's id. */
     RemoteQuery(Liveness.Server server, Function<Long, CompletableFuture<QueryPage>> start) {
         this.server = server;
-        this.page = start.apply(id);
+        this.page = timed(start.apply(id));
+    }
+
+    private CompletableFuture<QueryPage> timed(CompletableFuture<QueryPage> asked) {
+        return asked.thenApply(arrived -> {
+            arrivedNanos = System.nanoTime();
+            return arrived;
+        });
     }
 
     CompletableFuture<QueryPage> page() {
@@ -77,12 +87,26 @@ final class RemoteQuery implements AutoCloseable {
                 if (!received.getMore() || spool.rowCount() >= enoughRows) {
                     return spool;
                 }
-                page = server.fetch(id, ++pageNumber);
+                page = timed(server.fetch(id, ++pageNumber));
             }
         } catch (RuntimeException failure) {
             spool.close();
             throw failure;
         }
+    }
+
+    /** Tells the trace of an answer that has been collected. */
+    Spools.Spool traced(Trace trace, Read read, Supplier<String> place, Spools.Spool rows) {
+        if (!trace.equals(Trace.NONE)) {
+            trace.answered(new Trace.Part(
+                    read.name(),
+                    place.get(),
+                    server.address(),
+                    rows.rowCount(),
+                    Duration.ofNanos(arrivedNanos - startNanos),
+                    page.resultNow().getRefreshed()));
+        }
+        return rows;
     }
 
     /** Frees the server of whatever it still does or holds for this query. */

@@ -267,7 +267,11 @@ public final class SampleFetcher {
                 if (!isAnsweredBy(first)) {
                     throw SqlState.UNAVAILABLE.error("a replica answered for other keys or another time");
                 }
-                return answered.collect(spools, Long.MAX_VALUE, cancellation);
+                return answered.traced(
+                        view.trace(),
+                        read,
+                        () -> "shard " + part.shard().getId(),
+                        answered.collect(spools, Long.MAX_VALUE, cancellation));
             } catch (MinitableException failure) {
                 cancellation.check();
                 if (!isRetriable(failure)) {

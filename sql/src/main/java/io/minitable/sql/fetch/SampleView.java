@@ -23,6 +23,7 @@ public record SampleView(
         long watermark,
         long giveUpNanos,
         Requester requester,
+        Trace trace,
         boolean isDear,
         Runnable requireFresh) {
     /** The part of a key range that one shard holds. */

@@ -32,7 +32,7 @@ public final class SourceReader {
      *
      * @param block null outside a {@code REPEATABLE READ} block
      */
-    public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans) {}
+    public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans, Trace trace) {}
 
     /** What a read needs of the source. */
     private record Keys(Stored table, List<KeyRange> ranges) {
@@ -97,8 +97,8 @@ public final class SourceReader {
         public Feed fetch(Read.Partial read) {
             return fetch(
                     read,
-                    table -> tablets.fetchAtOnce(read, table, cancellation),
-                    pieces -> tablets.fetch(read, pieces, options.allowLargeScans(), cancellation));
+                    table -> tablets.fetchAtOnce(read, table, options.trace(), cancellation),
+                    pieces -> tablets.fetch(read, pieces, options, cancellation));
         }
 
         /** One answer of one tablet is of one moment by itself, and needs no snapshot. */

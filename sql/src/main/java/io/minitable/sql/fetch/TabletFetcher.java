@@ -39,7 +39,7 @@ final class TabletFetcher {
     }
 
     /** The answer of one tablet's leader for its present rows, if that is all that the read needs. */
-    Optional<Feed> fetchAtOnce(Read.Partial read, Table table, Cancellation cancellation) {
+    Optional<Feed> fetchAtOnce(Read.Partial read, Table table, Trace trace, Cancellation cancellation) {
         Key first = read.ranges().getFirst().start();
         if (cancellation.await(table.knownLeader(KeyRange.only(first))).isEmpty()) {
             var _ = cancellation.await(table.leaderAddress(first));
@@ -58,7 +58,7 @@ final class TabletFetcher {
             if (!Messages.range(query.await(cancellation).getKeys()).equals(keys)) {
                 return Optional.empty();
             }
-            Spools.Spool rows = collect(read, query, cancellation);
+            Spools.Spool rows = collect(read, query, keys, trace, cancellation);
             if (pieces.size() == 1 || rows.rowCount() >= read.enough().rows()) {
                 return Optional.of(rows);
             }
@@ -74,12 +74,16 @@ final class TabletFetcher {
     }
 
     /** Starts the query on a snapshot. Tablets are read a little ahead, so a reader that stops early spares the others. */
-    Feed fetch(Read.Partial read, List<Snapshot.Piece> inKeyOrder, boolean allowLargeScans, Cancellation cancellation) {
+    Feed fetch(
+            Read.Partial read,
+            List<Snapshot.Piece> inKeyOrder,
+            SourceReader.Options options,
+            Cancellation cancellation) {
         List<Snapshot.Piece> pieces = inReadingOrder(read, inKeyOrder);
         boolean mayStopEarly = mayStopEarly(read);
         String table = read.table().name();
         if (!mayStopEarly) {
-            guard.check(table, pieces.size() - read.ranges().size() + 1, allowLargeScans);
+            guard.check(table, pieces.size() - read.ranges().size() + 1, options.allowLargeScans());
         }
         var rowCounts = new AtomicLongArray(pieces.size());
         List<Function<Cancellation, Feed>> parts = IntStream.range(0, pieces.size())
@@ -92,8 +96,8 @@ final class TabletFetcher {
                                     >= read.enough().rows()) {
                         return () -> null;
                     }
-                    guard.check(table, piece - read.ranges().size() + 2, allowLargeScans);
-                    Spools.Spool rows = fetch(read, pieces.get(piece), stop);
+                    guard.check(table, piece - read.ranges().size() + 2, options.allowLargeScans());
+                    Spools.Spool rows = fetch(read, pieces.get(piece), options.trace(), stop);
                     rowCounts.set(piece, rows.rowCount());
                     return rows;
                 })
@@ -112,7 +116,7 @@ final class TabletFetcher {
         return read.enough().which() == Read.Enough.Which.HIGHEST_KEYS ? inKeyOrder.reversed() : inKeyOrder;
     }
 
-    private Spools.Spool fetch(Read.Partial read, Snapshot.Piece piece, Cancellation cancellation) {
+    private Spools.Spool fetch(Read.Partial read, Snapshot.Piece piece, Trace trace, Cancellation cancellation) {
         TabletQueryRequest.Builder request =
                 request(read, piece.keys()).setPin(piece.tablet().pin());
         return piece.tablet().read(cancellation, server -> {
@@ -122,7 +126,7 @@ final class TabletFetcher {
                     throw SqlState.INTERNAL_ERROR.error(
                             server + " answered for the keys " + answered + " instead of " + piece.keys());
                 }
-                return collect(read, query, cancellation);
+                return collect(read, query, piece.keys(), trace, cancellation);
             } catch (MinitableException failure) {
                 retries.increment(PinnedTablet.isWorthAnother(failure) ? 1 : 0);
                 throw failure;
@@ -130,9 +134,11 @@ final class TabletFetcher {
         });
     }
 
-    private Spools.Spool collect(Read.Partial read, RemoteQuery query, Cancellation cancellation) {
+    private Spools.Spool collect(
+            Read.Partial read, RemoteQuery query, KeyRange keys, Trace trace, Cancellation cancellation) {
         boolean anyWillDo = read.enough().which() == Read.Enough.Which.ANY;
-        return query.collect(spools, anyWillDo ? read.enough().rows() : Long.MAX_VALUE, cancellation);
+        Spools.Spool rows = query.collect(spools, anyWillDo ? read.enough().rows() : Long.MAX_VALUE, cancellation);
+        return query.traced(trace, read, () -> "the tablet of " + keys, rows);
     }
 
     private static TabletQueryRequest.Builder request(Read.Partial read, KeyRange keys) {

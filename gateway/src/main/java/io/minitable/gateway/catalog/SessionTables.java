@@ -1,0 +1,73 @@
+package io.minitable.gateway.catalog;
+
+import static io.minitable.gateway.statement.Rows.row;
+
+import io.minitable.gateway.statement.Rows;
+import io.minitable.protocol.SessionListing;
+import io.minitable.protocol.SlowStatement;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the sessions of all gateways are running, and ran slowly. Only an admin sees the statements of other users. */
+final class SessionTables {
+    private static final double MICROS_PER_MILLI = 1e3;
+
+    static final List<SystemTable> TABLES = List.of(
+            PgRelations.table(
+                    "pg_stat_activity",
+                    """
+          pid int4, datname name, usename name, application_name text, backend_start timestamptz, gateway text,
+          query text, state text, query_start timestamptz, client_addr text, client_port int4,
+          backend_type text=client backend, wait_event_type text, wait_event text""",
+                    view -> Rows.map(
+                            view.services().sessions().everywhere("", view.session(), view.cancellation()),
+                            session -> activity(session, view.session().controls(session.getUser())))),
+            SystemTable.of(
+                    Schema.MINITABLE.sqlName(),
+                    "slow_statements",
+                    """
+          query_start timestamptz, duration_ms float8, sqlstate text, query text, usename name, datname name,
+          application_name text, gateway text, pid int4""",
+                    view -> view.services().slowStatements().everywhere(view.session(), view.cancellation()).stream()
+                            .filter(slow ->
+                                    view.session().controls(slow.getSession().getUser()))
+                            .map(SessionTables::slow)
+                            .toList()));
+
+    private SessionTables() {}
+
+    private static @Nullable Object[] activity(SessionListing session, boolean isShown) {
+        return row(
+                session.getProcessId(),
+                session.getDatabase(),
+                session.getUser(),
+                session.getApplication(),
+                instant(session.getStarted()),
+                session.getGateway(),
+                isShown ? session.getQuery() : "<insufficient privilege>",
+                isShown ? session.getState() : null,
+                isShown ? instant(session.getQueryStarted()) : null,
+                isShown ? session.getClientHost() : null,
+                isShown ? session.getClientPort() : null);
+    }
+
+    private static @Nullable Object[] slow(SlowStatement slow) {
+        SessionListing session = slow.getSession();
+        return row(
+                instant(session.getQueryStarted()),
+                slow.getDurationMicros() / MICROS_PER_MILLI,
+                slow.getSqlstate().isEmpty() ? null : slow.getSqlstate(),
+                session.getQuery(),
+                session.getUser(),
+                session.getDatabase(),
+                session.getApplication(),
+                session.getGateway(),
+                session.getProcessId());
+    }
+
+    private static @Nullable Instant instant(long micros) {
+        return micros == 0 ? null : Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+}
