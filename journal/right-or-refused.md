@@ -64,7 +64,7 @@ whose numbers are right, so only their text is refused. A notice for every round
 | option | why not, or why |
 | --- | --- |
 | Fail near a boundary | `round(sum(cents / 100.0), 1)` lies on a half in a tenth of its groups, and `floor(log(x))` on every power of ten. Kept only for what has no recipe. |
-| Fail, and run the query again exactly | Those queries would always run twice. |
+| Fail, and run the query again exactly | Those queries always run twice. Chosen for samples all the same: at first they got the recipe too, and `round(avg(bytes / 1024.0), 1)` left the executor on a 100% sample, whose digits are not estimates. |
 | **Give these a recipe, but only where they are rounded or compared** | A sum is three decimal sums, of the whole digits and of two runs of 26 after the point. Logarithms and powers use a library and PostgreSQL's guess of the scale, near a boundary only. Showing or sorting them stays cheap, with its notice. |
 
 **Subqueries that no row reaches.** Their reads ran first, and failed the query. Planning them lazily would bring their rows to the

@@ -262,15 +262,14 @@ class SameAsPostgresTest {
                         assertThat(outcome.actual.error().getMessage()).contains(error));
     }
 
-    /** On samples these would be estimates, which have no certain digits. */
     @ParameterizedTest
-    @EnumSource(names = {"SOURCE", "TABLESAMPLE"})
+    @EnumSource
     void aggregatesOfQuotientsAreRoundedAndComparedByAllTheirDigits(Reading reading) throws SQLException {
         assertSameText(
                 reading,
                 List.of(
                         "select id, round(sum(b / 3.0), 2) from mixed group by id order by 1",
-                        "select account_id, round(sum(qty / 6.0)), floor(sum(qty / 3.0)), sum(qty / 3.0) >= sum(qty) / 3, (avg(qty / 3.0) * 1.5)::int, sum(-price / 7)::text, ceil(max(qty / 3.0) * 3) from sales group by 1 order by 1",
+                        "select account_id, round(sum(qty / 6.0)), floor(sum(qty / 3.0)), sum(qty / 3.0) >= sum(qty) / 3, (avg(qty / 3.0) * 1.5)::int, round(sum(-price / 7), 18),  ceil(max(qty / 3.0) * 3) from sales group by 1 order by 1",
                         "select id, trunc(sum(1 / 3.0) over (order by id)), round(avg(n / 7) filter (where ok) over (), 19) from mixed order by 1"));
     }
 

@@ -18,10 +18,9 @@ import java.util.function.Function;
  * deviation from exact counts and sums, and of a sum, a minimum or a maximum over mixed scales from those scales.
  *
  * @param beside computes another aggregate beside the original
- * @param isThorough also works out each row's quotient, for their sum, average, minimum or maximum
+ *
  */
-record AggregateRecipes(
-        Aggregate original, RecipeSource source, Function<Aggregate, Scalar> beside, boolean isThorough) {
+record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggregate, Scalar> beside, Effort effort) {
     /** The squares of more digits could overflow as they are added up. */
     private static final int MAX_SQUARED_DIGITS = 14;
 
@@ -34,7 +33,9 @@ record AggregateRecipes(
         if (original.type().isFixedNumeric()) {
             return overMixedScales();
         }
-        return isThorough && original.arguments().size() == 1 && value().type().isFloatingNumeric()
+        return effort == Effort.AGGREGATES
+                        && original.arguments().size() == 1
+                        && value().type().isFloatingNumeric()
                 ? ofQuotients()
                 : quotient();
     }

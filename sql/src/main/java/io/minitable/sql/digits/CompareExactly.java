@@ -28,9 +28,11 @@ import java.util.List;
 final class CompareExactly {
     private final Variables variables;
     private final boolean estimated;
+    private final Effort effort;
     private boolean comparesDoubles;
 
-    CompareExactly(Variables variables, boolean estimated) {
+    CompareExactly(Variables variables, boolean estimated, Effort effort) {
+        this.effort = effort;
         this.variables = variables;
         this.estimated = estimated;
     }
@@ -61,8 +63,8 @@ final class CompareExactly {
         Runnable onDoubles = () -> comparesDoubles = true;
         boolean isCertain =
                 !estimated || (!readsEstimates && operator.scalars().stream().noneMatch(CompareExactly::hasSubquery));
-        var decisions =
-                new Decisions(isCertain ? source.thorough(variables) : source, readsEstimates, isCertain, onDoubles);
+        Effort spent = isCertain ? effort : Effort.PLAIN;
+        var decisions = new Decisions(source.with(spent, variables), readsEstimates, spent, onDoubles);
         var keys = new Keys(source, variables, readsEstimates, onDoubles);
         Relation decided = operator.map(
                 input -> input, scalar -> Trees.replace(scalar, part -> keys.apply(decisions.apply(part))));

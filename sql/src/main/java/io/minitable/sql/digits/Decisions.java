@@ -25,14 +25,16 @@ import java.util.List;
  * </pre>
  *
  * @param textOnly leaves the other decisions to the doubles
- * @param isCertain whether the values are no estimates, so that one near a boundary is an error if it has no recipe
+ * @param effort that of the source. Unless it is plain, as for estimates, a value near a boundary is an error if it has no recipe
  * @param onDoubles is told of each comparison whose operands have no recipes
  */
-record Decisions(RecipeSource source, boolean textOnly, boolean isCertain, Runnable onDoubles) {
+record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable onDoubles) {
     /** A layout of {@code to_char} has fewer. */
     private static final int LAYOUT_SCALE = 16;
 
     private static final int DOUBLE_DIGITS = 15;
+
+    private static final double CANCELLED = 1e-7;
 
     /** Each decision inside another's operand doubles the expression. */
     private static final int MAX_PARTS = 200_000;
@@ -101,12 +103,11 @@ record Decisions(RecipeSource source, boolean textOnly, boolean isCertain, Runna
 
     private Scalar compared(Call call) {
         List<Scalar> recipes = source.operands(call.arguments()).orElse(null);
-        if (recipes == null && isCertain && Comparisons.isComparison(call.name()) && !Scalars.isVolatile(call)) {
-            Scalar right = call.arguments().getLast();
-            return new Call(
-                    call.name(),
-                    List.of(PlanFunction.APART_FROM.call(SqlType.FLOATING_NUMERIC, call.arguments()), right),
-                    call.type());
+        if (recipes == null
+                && effort != Effort.PLAIN
+                && Comparisons.isComparison(call.name())
+                && !Scalars.isVolatile(call)) {
+            return unlessTooClose(call);
         } else if (recipes == null) {
             onDoubles.run();
             return call;
@@ -118,9 +119,32 @@ record Decisions(RecipeSource source, boolean textOnly, boolean isCertain, Runna
         Scalar left = call.arguments().getFirst();
 
         Scalar gap = PlanFunction.DISTANCE.call(SqlType.DOUBLE, call.arguments());
-        Scalar byDoubles = PlanFunction.COMPARE_DOUBLES.call(
-                SqlType.BOOLEAN, Trees.append(call.arguments(), Constant.text(call.name())));
-        return nearOrClear(gap, new Call("-", call.arguments(), left.type()), exact, byDoubles);
+        return nearOrClear(gap, new Call("-", call.arguments(), left.type()), exact, byDoubles(call));
+    }
+
+    private static Scalar byDoubles(Call comparison) {
+        return PlanFunction.COMPARE_DOUBLES.call(
+                SqlType.BOOLEAN, Trees.append(comparison.arguments(), Constant.text(comparison.name())));
+    }
+
+    private Scalar unlessTooClose(Call comparison) {
+        Scalar gap = PlanFunction.DISTANCE.call(SqlType.DOUBLE, comparison.arguments());
+        Scalar size =
+                Scalars.call("abs", Numbers.asDouble(comparison.arguments().getLast()));
+        Scalar error = PlanFunction.SUM.call(
+                SqlType.DOUBLE,
+                PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), size),
+                slack());
+        return Scalars.call(
+                "case",
+                Scalars.call("<", gap, error),
+                PlanFunction.TOO_CLOSE.call(SqlType.BOOLEAN, gap),
+                byDoubles(comparison));
+    }
+
+    /** The error of a sum whose terms cancel. It is allowed for where that costs only a second run. */
+    private Scalar slack() {
+        return Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED);
     }
 
     /** The gap is how far the value lies from a boundary. A value whose terms are all zero has no error. */
@@ -151,7 +175,7 @@ record Decisions(RecipeSource source, boolean textOnly, boolean isCertain, Runna
     /** Cutting compares the value with the whole units, which are where sums of quotients tend to land. */
     private Scalar ofDouble(Scalar rounding, Scalar value, int digits) {
         String name = rounding instanceof Call call ? call.name() : "round";
-        if (name.equals("sign") || (!isCertain && !name.equals("round"))) {
+        if (name.equals("sign") || (effort == Effort.PLAIN && !name.equals("round"))) {
             onDoubles.run();
         }
         return name.equals("sign")
@@ -164,9 +188,13 @@ record Decisions(RecipeSource source, boolean textOnly, boolean isCertain, Runna
     private Scalar certainTo(Scalar value, int digits, boolean toNearest) {
         Scalar enough = PlanFunction.CERTAIN_BELOW.call(
                 value.type(), value, Numbers.real(Math.pow(10, DOUBLE_DIGITS - digits)));
-        return isCertain && !Scalars.isVolatile(value)
+        return effort != Effort.PLAIN && !Scalars.isVolatile(value)
                 ? PlanFunction.OFF_BOUNDARY.call(
-                        value.type(), enough, Numbers.real(Math.pow(10, digits)), Numbers.real(toNearest ? 0.5 : 0))
+                        value.type(),
+                        enough,
+                        Numbers.real(Math.pow(10, digits)),
+                        Numbers.real(toNearest ? 0.5 : 0),
+                        slack())
                 : enough;
     }
 

@@ -20,9 +20,10 @@ import java.util.Optional;
  * @param comparesDoubles whether such a numeric is compared, grouped or sorted
  */
 public record ExactDigits(Relation relation, List<String> floatingColumns, boolean comparesDoubles) {
-    public static ExactDigits of(Relation bound, Variables variables, boolean estimated) {
+    /** With less than {@link Effort#AGGREGATES}, the query fails where those would be needed: see {@link PlanFunction#isTooClose}. */
+    public static ExactDigits of(Relation bound, Variables variables, boolean estimated, Effort effort) {
         LostScales.check(bound, variables);
-        var comparisons = new CompareExactly(variables, estimated);
+        var comparisons = new CompareExactly(variables, estimated, effort);
         Relation query = comparisons.apply(bound);
         Project top =
                 query instanceof Project project ? project : new Project(query, Binding.passThrough(query.columns()));
@@ -31,7 +32,7 @@ public record ExactDigits(Relation relation, List<String> floatingColumns, boole
         List<String> floating = new ArrayList<>();
         for (Binding column : top.bindings()) {
             String name = column.variable().name();
-            Optional<RecipeSearch.Found> found = new RecipeSearch(variables, false).of(rows, column.value());
+            Optional<RecipeSearch.Found> found = new RecipeSearch(variables, Effort.PLAIN).of(rows, column.value());
             if (found.isPresent()) {
                 rows = found.get().relation();
             } else if (isFloating(column)) {

@@ -36,16 +36,15 @@ final class RecipeSearch {
     private static final Set<String> NEIGHBOURS = Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
     private final Variables variables;
-    private final boolean isThorough;
+    private final Effort effort;
     private int steps;
 
     /** A relation with more columns than before, and a recipe in terms of them. */
     record Found(Relation relation, Scalar recipe) {}
 
-    /** A thorough search also finds the recipes that are dear: of logarithms, of powers, and of aggregates of quotients. */
-    RecipeSearch(Variables variables, boolean isThorough) {
+    RecipeSearch(Variables variables, Effort effort) {
         this.variables = variables;
-        this.isThorough = isThorough;
+        this.effort = effort;
     }
 
     /** The recipe of an expression over the relation's rows. */
@@ -61,7 +60,7 @@ final class RecipeSearch {
                                     widened.set(found.relation);
                                     return found.recipe;
                                 }),
-                        isThorough)
+                        effort)
                 .of(value)
                 .map(recipe -> new Found(widened.get(), recipe));
     }
@@ -108,7 +107,7 @@ final class RecipeSearch {
                 .map(scale -> Recipe.rounded(column, beside.apply(Scalars.aggregate("min", scale))))
                 .or(() -> definition(groups.aggregates(), column)
                         .filter(value -> value instanceof Aggregate && !Scalars.isVolatile(value))
-                        .flatMap(value -> new AggregateRecipes((Aggregate) value, source, beside, isThorough).find()))
+                        .flatMap(value -> new AggregateRecipes((Aggregate) value, source, beside, effort).find()))
                 .map(recipe -> new Found(
                         new Aggregation(source.rows(), groups.keys(), groups.groupingSets(), aggregates), recipe));
     }
@@ -122,7 +121,7 @@ final class RecipeSearch {
                 .filter(_ -> !Scalars.isVolatile(window))
                 .flatMap(function -> NEIGHBOURS.contains(function.name())
                         ? ofNeighbour(function, source).map(beside)
-                        : new AggregateRecipes(function, source, beside, isThorough).find())
+                        : new AggregateRecipes(function, source, beside, effort).find())
                 .map(recipe -> new Found(new Windowing(source.rows(), windows), recipe));
     }
 
@@ -155,7 +154,7 @@ final class RecipeSearch {
         int position = values.columns().indexOf(column);
         List<Scalar> cells =
                 values.rows().stream().map(row -> row.get(position)).toList();
-        var recipes = new ScalarRecipes(_ -> Optional.empty(), isThorough);
+        var recipes = new ScalarRecipes(_ -> Optional.empty(), effort);
         if (cells.stream().allMatch(cell -> recipes.of(cell).isEmpty())
                 || cells.stream()
                         .anyMatch(cell -> Scalars.isVolatile(cell)

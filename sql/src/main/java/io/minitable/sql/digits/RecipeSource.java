@@ -17,7 +17,7 @@ final class RecipeSource {
 
     /** For the expressions of an operator, each of which gets a search of its own. */
     RecipeSource(Variables variables, Relation rows) {
-        this(() -> new RecipeSearch(variables, false), rows);
+        this(() -> new RecipeSearch(variables, Effort.PLAIN), rows);
     }
 
     /** For a step of a search. */
@@ -30,9 +30,9 @@ final class RecipeSource {
         this.rows = rows;
     }
 
-    /** A source of the same rows, whose searches are thorough. */
-    RecipeSource thorough(Variables variables) {
-        return new RecipeSource(() -> new RecipeSearch(variables, true), rows);
+    /** A source of the same rows, whose searches take more trouble. */
+    RecipeSource with(Effort effort, Variables variables) {
+        return new RecipeSource(() -> new RecipeSearch(variables, effort), rows);
     }
 
     Relation rows() {

@@ -23,9 +23,9 @@ import java.util.stream.Stream;
  * can only be computed in floating point.
  *
  * @param elsewhere finds the recipes of variables and subqueries
- * @param isThorough also gives logarithms and powers a recipe, which takes about 100 µs to work out
+ *
  */
-record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, boolean isThorough) {
+record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, Effort effort) {
 
     Optional<Scalar> of(Scalar value) {
         if (!value.type().is(PgType.NUMERIC) && !value.type().isInteger()) {
@@ -94,7 +94,8 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, boolean isTho
                 arguments.getFirst() instanceof Cast cast && cast.value().type().is(PgType.FLOAT8)
                         ? Optional.empty()
                         : operator(call, call.name());
-            case "ln", "log", "exp", "power" -> isThorough ? operator(withBase(call), call.name()) : Optional.empty();
+            case "ln", "log", "exp", "power" ->
+                effort != Effort.PLAIN ? operator(withBase(call), call.name()) : Optional.empty();
             case "coalesce" -> operands(call, arguments).map(recipes -> choice("coalesce", recipes));
             case "case" -> branches(call, arguments);
             case "nullif" ->

@@ -28,6 +28,7 @@ import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.fetch.TailFetcher;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.gather.Rounds;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
@@ -92,10 +93,10 @@ public final class ClusterQueryRunner implements QueryRunner {
                 // The servers that held its snapshot have restarted.
                 return open(prepare(bound, context, false), context);
             }
-            if (!Numbers.isOverflow(failure)) {
+            if (!Numbers.isOverflow(failure) && !PlanFunction.isTooClose(failure)) {
                 throw failure;
             }
-            // Perhaps a sum was infinite because one of its values is.
+            // Perhaps a sum was infinite because one of its values is, or can be rounded once it is worked out exactly.
             return open(prepare(bound, context, true), context);
         }
     }
@@ -135,15 +136,15 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
-    private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean expectsInfinities) {
+    private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean isCareful) {
         Dimensions dimensions = dimensions(context);
         Catalog known = cluster.catalog();
-        PreparedQuery query = PreparedQuery.of(bound, context.settings(), known, dimensions, expectsInfinities);
+        PreparedQuery query = PreparedQuery.of(bound, context.settings(), known, dimensions, isCareful);
         Catalog latest =
                 query.origins().hasSmallTable() ? context.cancellation().await(cluster.refreshCatalog()) : known;
         return latest.version() == known.version()
                 ? query
-                : PreparedQuery.of(bound, context.settings(), latest, dimensions, expectsInfinities);
+                : PreparedQuery.of(bound, context.settings(), latest, dimensions, isCareful);
     }
 
     private Dimensions dimensions(QueryContext context) {

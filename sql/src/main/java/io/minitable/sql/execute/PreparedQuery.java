@@ -3,6 +3,7 @@ package io.minitable.sql.execute;
 import io.minitable.core.Rate;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.digits.Effort;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.estimate.BoundExpressions;
 import io.minitable.sql.estimate.Estimates;
@@ -45,13 +46,10 @@ record PreparedQuery(
         Origins origins,
         List<Variable> columns,
         Function<Findings, PreparedQuery> withFindings) {
+    /** A careful query does dear work on each row, to tell an overflow from an infinity, and to round sums of quotients. */
     static PreparedQuery of(
-            BoundQuery query,
-            ReadSettings settings,
-            Catalog catalog,
-            Dimensions dimensions,
-            boolean expectsInfinities) {
-        return of(query, settings, catalog, dimensions, expectsInfinities, Findings.NONE);
+            BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, boolean isCareful) {
+        return of(query, settings, catalog, dimensions, isCareful, Findings.NONE);
     }
 
     private static PreparedQuery of(
@@ -59,7 +57,7 @@ record PreparedQuery(
             ReadSettings settings,
             Catalog catalog,
             Dimensions dimensions,
-            boolean expectsInfinities,
+            boolean isCareful,
             Findings findings) {
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
         Relation relation = PushFiltersDown.apply(BoundExpressions.apply(
@@ -69,14 +67,18 @@ record PreparedQuery(
                 Origins.choose(relation, settings, catalog),
                 origins -> Estimates.of(relation, query.variables(), rate, origins::isScaled, findings));
         Estimates estimates = choice.estimates();
-        Relation checked = new CheckFloatSums(query.variables(), expectsInfinities).apply(estimates.relation());
+        Relation checked = new CheckFloatSums(query.variables(), isCareful).apply(estimates.relation());
         return new PreparedQuery(
                 estimates,
-                ExactDigits.of(checked, query.variables(), !estimates.steps().isEmpty()),
+                ExactDigits.of(
+                        checked,
+                        query.variables(),
+                        !estimates.steps().isEmpty(),
+                        isCareful || choice.origins().rates().isEmpty() ? Effort.AGGREGATES : Effort.FUNCTIONS),
                 query.variables(),
                 choice.origins(),
                 query.relation().columns(),
-                answers -> of(query, settings, catalog, dimensions, expectsInfinities, answers));
+                answers -> of(query, settings, catalog, dimensions, isCareful, answers));
     }
 
     /** No digit of an estimate is certain, so there the notice would be noise. */

@@ -1,5 +1,6 @@
 package io.minitable.sql.execute;
 
+import io.minitable.sql.digits.Effort;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.evaluate.Evaluator;
 import io.minitable.sql.evaluate.Rows;
@@ -50,7 +51,7 @@ public final class RowExpressions {
                         .toList());
         if (Trees.containsScalar(
                 query, part -> part.type().is(PgType.NUMERIC) || part.type().is(PgType.BPCHAR))) {
-            ExactDigits digits = ExactDigits.of(query, variables, false);
+            ExactDigits digits = ExactDigits.of(query, variables, false, Effort.AGGREGATES);
             if (digits.comparesDoubles() || !digits.floatingColumns().isEmpty()) {
                 return Optional.empty();
             }

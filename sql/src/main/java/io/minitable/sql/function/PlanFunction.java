@@ -1,6 +1,8 @@
 package io.minitable.sql.function;
 
 import com.google.common.base.Preconditions;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.engine.function.JavaFunction;
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.tree.Scalar;
@@ -44,16 +46,15 @@ public enum PlanFunction {
     /** The first argument, or an error if its size is not below the second. */
     CERTAIN_BELOW("CASE WHEN abs({0}) >= {1} THEN "
             + Template.error(
-                    "22003",
-                    "a numeric that is computed in floating point has only 15 digits: round it to fewer, or cast it to float8")
+                    "22003", PlanFunction.FLOATING + " has only 15 digits: round it to fewer, or cast it to float8")
             + " ELSE {0} END"),
     /** Fails, with a text that starts with its SQLSTATE. A bare error would be taken for a NULL, and folded away. */
     FAILURE(call -> call.fill(Literals.cast("error({0})", call.type()))),
-    /** The first argument, or an error if it is nearly equal to the second. */
-    APART_FROM("CASE WHEN abs({0} - {1}) < 1e-13 * abs({0}) THEN " + tooClose() + " ELSE {0} END"),
-    /** The first argument, or an error if, times the second and plus the third, it is nearly a whole number. */
-    OFF_BOUNDARY("CASE WHEN abs({0} * {1} + {2} - round({0} * {1} + {2})) < 1e-13 * abs({0} * {1}) THEN " + tooClose()
-            + " ELSE {0} END"),
+    /** Fails in the rows that reach it. Its argument only keeps it from being computed ahead, as a constant would be. */
+    TOO_CLOSE("CASE WHEN {0} >= 0 THEN " + tooClose() + " ELSE false END"),
+    /** The first argument, or an error if, times the second and plus the third, it is nearly whole. The fourth adds to its error. */
+    OFF_BOUNDARY("CASE WHEN abs({0} * {1} + {2} - round({0} * {1} + {2})) < (1e-13 * abs({0}) + {3}) * {1} THEN "
+            + tooClose() + " ELSE {0} END"),
     /** The power of two to a multiple of one part in the second argument that lies just beyond a double. */
     OUTER_EDGE("CASE WHEN {0} = 0 THEN 0 ELSE sign({0}) * pow(2, ceil({1} * log2(abs({0}))) / {1}) END"),
     /** A bigint that stands for the arguments' texts: half of their MD5. The engine's own hash has regular collisions. */
@@ -79,6 +80,10 @@ public enum PlanFunction {
     public static final String DOUBLE_CODE = "CASE WHEN isnan({0}) THEN 9221120237041090560 WHEN {0} < 0"
             + " THEN -1 - CAST(CAST(-{0} AS BIT) AS BIGINT) ELSE CAST(CAST(abs({0}) AS BIT) AS BIGINT) END";
 
+    private static final String FLOATING = "a numeric that is computed in floating point";
+    private static final String NEAR_BOUNDARY =
+            FLOATING + " is too near a boundary to be rounded or compared: cast it to float8";
+
     private final String callName = "plan " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
     private final Function<Invocation, String> sql;
     private final @Nullable String template;
@@ -94,9 +99,12 @@ public enum PlanFunction {
     }
 
     private static String tooClose() {
-        return Template.error(
-                "22003",
-                "a numeric that is computed in floating point is too near a boundary to be rounded or compared: cast it to float8");
+        return Template.error("22003", PlanFunction.NEAR_BOUNDARY);
+    }
+
+    /** Whether a query failed because a double could not stand for its numeric. */
+    public static boolean isTooClose(MinitableException failure) {
+        return failure.is(SqlState.NUMERIC_OUT_OF_RANGE) && failure.getMessage().startsWith(FLOATING);
     }
 
     private static String comparison(String operator) {
