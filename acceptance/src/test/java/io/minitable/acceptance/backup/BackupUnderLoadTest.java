@@ -52,8 +52,8 @@ class BackupUnderLoadTest {
 
     @AfterEach
     void dropTables() throws SQLException {
-        source.execute("DROP TABLE IF EXISTS docs, doomed", "DROP ROLE IF EXISTS ann");
-        target.execute("DROP TABLE IF EXISTS docs, doomed", "DROP ROLE IF EXISTS ann");
+        source.execute("DROP TABLE IF EXISTS docs, doomed CASCADE", "DROP ROLE IF EXISTS ann");
+        target.execute("DROP TABLE IF EXISTS docs, doomed CASCADE", "DROP ROLE IF EXISTS ann");
     }
 
     @AfterAll
@@ -126,6 +126,7 @@ class BackupUnderLoadTest {
     private static void disturb(Future<String> backup) throws SQLException {
         source.execute(
                 "ALTER TABLE docs ADD COLUMN late int DEFAULT 7",
+                "ALTER TABLE docs RENAME COLUMN id TO number",
                 "DROP TABLE doomed",
                 "CALL minitable.split_tablet('docs', '7500')");
         List<String> last = source.query(
@@ -138,6 +139,33 @@ class BackupUnderLoadTest {
         source.execute("CALL minitable.move_tablet(%s, '%s', '%s')".formatted(last.get(0), last.get(1), spare.name()));
         source.kill(source.node(source.value("SELECT leader FROM minitable.tablets WHERE table_name = 'docs'")));
         assertThat(backup).as("the backup, after the faults").isNotDone();
+    }
+
+    @Test
+    void viewsAndAlteredColumnsKeepTheirMeaning() throws Exception {
+        source.execute(
+                "CREATE TABLE pages (id int PRIMARY KEY, junk text, size int, seen timestamptz DEFAULT now())",
+                "INSERT INTO pages (id, junk, size) SELECT n, 'junk', 10 * n FROM generate_series(1, 9) n",
+                "CREATE VIEW big AS SELECT id, size FROM pages WHERE size > 60",
+                "CREATE VIEW total AS SELECT sum(size) AS bytes FROM big",
+                "ALTER TABLE pages DROP COLUMN junk",
+                "ALTER TABLE pages RENAME COLUMN size TO length",
+                "ALTER TABLE pages RENAME TO docs",
+                "CALL minitable.backup('" + folder.resolve("backups/views") + "')");
+        String restore = "CALL minitable.restore('" + folder.resolve("backups/views") + "')";
+        target.execute("CREATE VIEW total AS SELECT 1");
+        assertThat(assertThrows(SQLException.class, () -> target.execute(restore))
+                        .getSQLState())
+                .isEqualTo("42P07");
+        target.execute("ALTER VIEW total RENAME TO one", restore);
+        String rows = "SELECT * FROM docs ORDER BY id";
+        assertThat(target.query(rows)).isEqualTo(source.query(rows));
+        target.execute("INSERT INTO docs (id, length) VALUES (10, 100)");
+        assertThat(target.value("SELECT count(seen) FROM docs")).isEqualTo("10");
+        assertThat(target.query("SELECT * FROM total, one")).containsExactly(List.of("340", "1"));
+        assertThat(target.value("SELECT count(*) - count(DISTINCT oid) FROM pg_class"))
+                .isEqualTo("0");
+        target.execute("DROP VIEW one");
     }
 
     @Test

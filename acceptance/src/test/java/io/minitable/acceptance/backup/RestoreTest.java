@@ -178,12 +178,14 @@ class RestoreTest {
             assertThrows(ExecutionException.class, running::get);
         }
         assertThat(tables()).hasSize(2).allMatch(name -> name.startsWith("unfinished_restore_"));
+        cluster.execute("ALTER TABLE " + tables().getFirst() + " RENAME TO other");
         assertThat(cluster.query("CALL minitable.backup('" + backup + "-again')")
                         .getFirst()
                         .get(1))
                 .as("tables in a backup")
-                .isEqualTo("0");
-        cluster.execute(restore());
+                .isEqualTo("1");
+        refuses("55000", restore());
+        cluster.execute("DROP TABLE other", restore());
         assertThat(tables()).containsExactlyInAnyOrder("docs", "No Rows");
         assertThat(cluster.query(ROWS)).isEqualTo(rows);
         cluster.restart();

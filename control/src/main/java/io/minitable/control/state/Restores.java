@@ -6,6 +6,7 @@ import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.FinishRestoreOrBuilder;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,56 +16,73 @@ import java.util.stream.Stream;
 
 /** The last step of a restore, which puts all that it brings into service, or nothing. */
 public final class Restores {
+    /** Starts the name of a table that is being filled. */
+    public static final String STAGING_PREFIX = "unfinished_restore_";
+
     private Restores() {}
+
+    /** One that has another name is in service: an admin renamed it, or controllers that went back have recalled its name. */
+    public static boolean isUnfinished(Catalog.Table table) {
+        return !table.descriptor().getRestoringAs().isEmpty() && table.name().startsWith(STAGING_PREFIX);
+    }
 
     /** Fails if the catalog has something in the way. A gateway also asks this before it loads any rows. */
     public static void requireRoom(Catalog catalog, FinishRestoreOrBuilder restore) {
-        for (TableDescriptor saved : restore.getDefinitions().getTablesList()) {
-            if (catalog.table(saved.getName()).isPresent()) {
+        for (String name : relationNames(restore.getDefinitions())) {
+            if (catalog.table(name).isPresent() || catalog.views().named(name).isPresent()) {
                 throw SqlState.DUPLICATE_TABLE.error(
-                        "relation \"" + saved.getName() + "\" already exists", "A restore replaces nothing.");
+                        "relation \"" + name + "\" already exists", "A restore replaces nothing.");
             }
         }
-        if (restore.getWhole()
-                && catalog.tables().stream()
-                        .anyMatch(table -> table.descriptor().getRestoringAs().isEmpty())) {
+        if (restore.getWhole() && !catalog.tables().stream().allMatch(Restores::isUnfinished)) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "a whole backup is restored only into a cluster with no tables",
                     "Pass table_name to restore one table.");
         }
     }
 
+    private static List<String> relationNames(CatalogState definitions) {
+        return Stream.concat(
+                        definitions.getTablesList().stream().map(TableDescriptor::getName),
+                        definitions.getViewsList().stream().map(ViewDescriptor::getName))
+                .toList();
+    }
+
+    /** All that can fail comes before the first change, which a failure would not undo. */
     static void finish(FinishRestore restore, CatalogStore store, TabletDirectory directory) {
         CatalogState definitions = restore.getDefinitions();
         requireRoom(store.catalog(), restore);
+        relationNames(definitions).forEach(store::requireFreeName);
         store.requireRoomFor(definitions);
-        List<TableDescriptor> staged = new ArrayList<>();
+        List<TableDescriptor> tables = new ArrayList<>();
         for (TableDescriptor saved : definitions.getTablesList()) {
-            // A failure after the first change would not undo it.
             var _ = SampleBands.rebuilt(saved, () -> 0);
-            staged.add(store.catalog()
-                    .table(restore.getTableIds(staged.size()))
-                    .map(Catalog.Table::descriptor)
-                    .filter(table -> table.getRestoringAs().equals(saved.getName())
-                            && table.getSchema().equals(saved.getSchema()))
-                    .orElseThrow(() -> SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                            "table \"" + saved.getName() + "\" was dropped or changed while it was being restored")));
+            tables.add(inPlaceOf(restore.getTableIds(tables.size()), saved, store.catalog()));
         }
-        for (int i = 0; i < staged.size(); i++) {
-            TableDescriptor table = inPlaceOf(staged.get(i), definitions.getTables(i));
-            store.remove(staged.get(i));
-            // A table's ordinal counts the ids given out, so each has to follow a new one.
-            var _ = store.nextId();
-            store.put(SampleBands.rebuilt(table, store::nextId));
+        for (TableDescriptor table : tables) {
+            store.put(SampleBands.rebuilt(table, store::nextId).toBuilder()
+                    .setAlteredVersion(store.nextVersion())
+                    .build());
             directory.rename(table.getId(), table.getName());
         }
+        List<ViewDescriptor> views = new ArrayList<>(store.catalog().views().all());
+        for (ViewDescriptor saved : definitions.getViewsList()) {
+            views.add(saved.toBuilder().setOrdinal(store.nextOrdinal()).build());
+        }
+        store.setViews(views);
         Map<String, SqlRole> roles = new TreeMap<>();
         Stream.concat(store.catalog().state().getRolesList().stream(), definitions.getRolesList().stream())
                 .forEach(role -> roles.putIfAbsent(role.getName(), role));
         store.setRoles(roles.values());
     }
 
-    private static TableDescriptor inPlaceOf(TableDescriptor staged, TableDescriptor saved) {
+    private static TableDescriptor inPlaceOf(long stagedId, TableDescriptor saved, Catalog catalog) {
+        TableDescriptor staged = catalog.table(stagedId)
+                .filter(Restores::isUnfinished)
+                .map(Catalog.Table::descriptor)
+                .filter(table -> table.getSchema().equals(saved.getSchema()))
+                .orElseThrow(() -> SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "table \"" + saved.getName() + "\" was dropped or changed while it was being restored"));
         return saved.toBuilder()
                 .setId(staged.getId())
                 .setOrdinal(staged.getOrdinal())

@@ -1,6 +1,7 @@
 package io.minitable.gateway.backup;
 
 import io.minitable.client.MinitableClient;
+import io.minitable.control.state.Restores;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -117,7 +118,7 @@ final class Backup {
     }
 
     private static boolean isWhole(Catalog.Table table) {
-        return table.descriptor().getRestoringAs().isEmpty();
+        return !Restores.isUnfinished(table);
     }
 
     /** It names what to leave out, so that a field which the catalog gains is backed up. */
@@ -129,6 +130,8 @@ final class Backup {
                         .clearShards()
                         .clearAbandonedTabletIds()
                         .clearOrdinal()
+                        .clearAlteredVersion()
+                        .clearRestoringAs()
                         .build())
                 .toList();
         return catalog.state().toBuilder()
@@ -142,6 +145,7 @@ final class Backup {
                 .clearRecalledVersions()
                 .clearKeptTables()
                 .clearRolesVersion()
+                .clearViewsVersion()
                 .clearForcedAt()
                 .clearTables()
                 .addAllTables(tables)

@@ -45,7 +45,7 @@ final class Restore {
     private final Job job;
     private final Cluster cluster;
     private final ControlClient controllers;
-    private final String namePrefix = "unfinished_restore_%08x_".formatted((int) TabletServers.randomId());
+    private final String namePrefix = Restores.STAGING_PREFIX + "%08x_".formatted((int) TabletServers.randomId());
 
     /** A table in the backup, and the name that it has here until it is whole. */
     private record Source(TableDescriptor saved, BackupTable data, String stagingName) {}
@@ -129,7 +129,7 @@ final class Restore {
     private void dropLeftovers(Catalog catalog, boolean whole, List<Source> sources) {
         for (Catalog.Table table : catalog.tables()) {
             String target = table.descriptor().getRestoringAs();
-            if (!target.isEmpty() && (whole || find(sources, target).isPresent())) {
+            if (Restores.isUnfinished(table) && (whole || find(sources, target).isPresent())) {
                 job.notice("dropping " + table.name() + ", an unfinished restore of \"" + target + "\"");
                 var _ = job.cancellation().await(controllers.dropTable(table.name()));
             }
