@@ -161,7 +161,7 @@ final class Backup {
         List<Consumer<Cancellation>> lanes = new ArrayList<>();
         copies.forEach(lanes::addAll);
         job.start(snapshot.timestamp(), lanes.size());
-        job.runAll(lanes);
+        job.runAll(lanes, "tablets");
         List<BackupTable> written = new ArrayList<>();
         for (Catalog.Table table : tables) {
             BackupTable.Builder entry = BackupTable.newBuilder();

@@ -68,8 +68,17 @@ final class Job {
         return new Backups.Summary(state.getTimestamp(), tables, state.getRows(), state.getFileBytes());
     }
 
-    /** Runs the lanes side by side, and tells the caller how they do. One failure stops all, and none outlives this call. */
-    void runAll(List<Consumer<Cancellation>> lanes) {
+    private synchronized String progress(String unit) {
+        return "%s: %d rows and %d bytes so far, with %d of %d %s done"
+                .formatted(state.getKind(), state.getRows(), state.getFileBytes(), stepsDone, steps, unit);
+    }
+
+    /**
+     * Runs the lanes side by side, and tells the caller how they do. One failure stops all, and none outlives this call.
+     *
+     * @param unit what the steps are, in the plural
+     */
+    void runAll(List<Consumer<Cancellation>> lanes, String unit) {
         Cancellation together = new Cancellation();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
@@ -82,10 +91,7 @@ final class Job {
                                 }))
                         .toArray(CompletableFuture<?>[]::new)));
                 while (!cancellation.awaitAny(all, BETWEEN_NOTICES)) {
-                    describe()
-                            .ifPresent(job -> notice("%s: %d rows and %d bytes so far, about %d%% done"
-                                    .formatted(job.getKind(), job.getRows(), job.getFileBytes(), (int)
-                                            (100 * job.getProgress()))));
+                    notice(progress(unit));
                 }
                 together.check();
             } finally {

@@ -179,16 +179,19 @@ final class Restore {
         // Neighbours share a tablet, and would queue for it.
         Collections.shuffle(parts);
         Queue<BackupTask.LoadPart> waiting = new ConcurrentLinkedQueue<>(parts);
-        job.runAll(IntStream.range(0, PARTS_A_SERVER * job.servers().count())
-                .<Consumer<Cancellation>>mapToObj(lane -> cancellation -> {
-                    for (BackupTask.LoadPart part = waiting.poll(); part != null; part = waiting.poll()) {
-                        BackupTask.Builder task =
-                                BackupTask.newBuilder().setBackupId(backupId).setLoadPart(part);
-                        var _ = job.servers().runFrom(lane, task, cancellation);
-                        job.count(part.getPart());
-                        job.countStep();
-                    }
-                })
-                .toList());
+        job.runAll(
+                IntStream.range(0, PARTS_A_SERVER * job.servers().count())
+                        .<Consumer<Cancellation>>mapToObj(lane -> cancellation -> {
+                            for (BackupTask.LoadPart part = waiting.poll(); part != null; part = waiting.poll()) {
+                                BackupTask.Builder task = BackupTask.newBuilder()
+                                        .setBackupId(backupId)
+                                        .setLoadPart(part);
+                                var _ = job.servers().runFrom(lane, task, cancellation);
+                                job.count(part.getPart());
+                                job.countStep();
+                            }
+                        })
+                        .toList(),
+                "parts");
     }
 }
