@@ -26,6 +26,7 @@ specification that it was built to. None of them is in this repository.
 - [Which servers hold a tablet together](copysets.md)
 - [The controllers' work at 1,000 servers](controllers-at-scale.md)
 - [One bad machine and the watermark](bad-machines.md)
+- [Cut links, single failures, and blocks without a remedy](cut-links.md)
 - [Going on after one lost disk, with no operator](one-lost-disk.md)
 - [Why a leader may count the word of a life that has ended](inherited-promises.md)
 - [One rule for rejoining: fences, tickets and arbiters](one-rule-for-rejoining.md)

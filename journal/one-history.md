@@ -89,9 +89,13 @@ history had used. Their random generator is restored too.
 | Ask the nodes before each id. | The one that remembers may be down, and every split and DDL would wait. |
 | Ids from the cluster's time. | 16 digits from the first day, and the restored clock runs through the same times again. |
 | Random low bits. | Ids after a break already take 51 bits. |
-| **Each command skips 1 to 99,999 ids and versions, by the nanosecond of its proposal.** | Ids still rise, and have six or seven digits in a young cluster. |
+| Each command skips 1 to 99,999 ids and versions, by the nanosecond of its proposal (commit 26498c33). | Short ids, but a command in that second meets a lost id once in 50,000 times, and timing alone has few bits. |
+| **Each command skips up to 2^34, by the kernel's randomness, and a break skips to the time in nanoseconds.** | About one chance in ten billion for each id taken in that second. Ids have 10 digits at first, and 19 after a break. |
 
-This is a chance and not a proof: a command in that second meets a lost id about once in 50,000 times for each id that it takes. A larger gap would
-let a burst of splits carry the counter past the time to which the next break skips. The catalog lists the last 16 gaps, so a lost table whose id
+A fixed large gap would let a burst of splits carry the counter past the time to which the next break skips, and lost ids would then fall outside
+the recorded gap. So a command takes at most a quarter of the room below that time. Just after a break that leaves about 600 million values, and
+a cluster that keeps up ten splits a second has about 200 million.
+
+The catalog lists the last 16 gaps, so a lost table whose id
 fell in one counts as forgotten and not as dropped, even before the controllers know. `OneHistoryTest` stands in for the restore with two worlds
 of one seed; before the change they gave out the same ids.

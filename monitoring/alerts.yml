@@ -80,6 +80,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      - alert: MinitableLinkCut
+        expr: minitable_rpc_detours > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} of its peers only through another node."
+          description: minitable cluster status names the links.
       - alert: MinitableDiskFilling
         expr: predict_linear(disk_free_bytes{job="minitable"}[1h], 6 * 3600) < 512 * 1024 * 1024
         for: 15m

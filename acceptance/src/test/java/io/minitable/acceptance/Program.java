@@ -24,13 +24,19 @@ public record Program(Process process, Path outputFile) implements AutoCloseable
 
     /** Starts the {@code minitable} command from the classes under test, with its temporary files in the folder. */
     public static Program minitable(Path folder, String... arguments) throws IOException {
+        return minitable(folder, List.of(), arguments);
+    }
+
+    /** The same with more options for the JVM. */
+    public static Program minitable(Path folder, List<String> javaOptions, String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Djava.io.tmpdir=" + folder,
-                "-Xmx1g",
-                LabMain.class.getName()));
+                "-Xmx1g"));
+        command.addAll(javaOptions);
+        command.add(LabMain.class.getName());
         command.addAll(List.of(arguments));
         return start(
                 folder, Map.of("CLASSPATH", System.getProperty("java.class.path")), command.toArray(String[]::new));

@@ -14,11 +14,14 @@ import java.util.concurrent.CompletableFuture;
  * is not just waiting in line. On the loop only.
  */
 final class OpenCall<R extends MessageLite> {
+    private static final int RETURN_SHARE = 10;
+
     private final Loop loop;
     private final Servers.Server server;
     private final long patienceNanos;
     private final CompletableFuture<R> answer = new CompletableFuture<>();
     private int copies;
+    private boolean asked;
 
     /** The last copy is lost or stuck if the server answers a call from this time. Each copy is given twice as long. */
     private long overtakenByNanos;
@@ -42,7 +45,9 @@ final class OpenCall<R extends MessageLite> {
                     .whenComplete((response, failure) -> Futures.settle(answer, response, failure));
         }
         CompletableFuture<R> outcome = answer.copy();
-        watch(outcome);
+        // A caller that comes back to a silent server was sent by a replica that is about to elect another leader.
+        watch(outcome, asked && server.isSilentFor(patienceNanos) ? patienceNanos / RETURN_SHARE : patienceNanos);
+        asked = true;
         return outcome;
     }
 
@@ -54,12 +59,12 @@ final class OpenCall<R extends MessageLite> {
         return server.hasServed(overtakenByNanos);
     }
 
-    private void watch(CompletableFuture<R> outcome) {
-        Loop.Timer timer = loop.schedule(Duration.ofNanos(patienceNanos), () -> {
+    private void watch(CompletableFuture<R> outcome, long nanos) {
+        Loop.Timer timer = loop.schedule(Duration.ofNanos(nanos), () -> {
             if (isOvertaken() || server.isSilentFor(patienceNanos)) {
                 outcome.completeExceptionally(new NoAnswerException(server.address, "timed out", true));
             } else {
-                watch(outcome);
+                watch(outcome, patienceNanos);
             }
         });
         outcome.whenComplete((_, _) -> timer.cancel());

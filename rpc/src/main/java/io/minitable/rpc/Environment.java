@@ -28,6 +28,9 @@ public interface Environment {
     /** For use on the loop only. */
     RandomGenerator random();
 
+    /** Bits that a copy of this process's memory cannot predict, as it can those of {@link #random}. It costs a system call. */
+    long entropy();
+
     MeterRegistry meters();
 
     Settings settings();

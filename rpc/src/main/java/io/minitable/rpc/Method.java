@@ -14,7 +14,9 @@ public record Method<Q extends MessageLite, R extends MessageLite>(
     /** Each lane has its own connection to a peer, so large transfers never stand in front of small messages. */
     public enum Lane {
         LIVE,
-        BULK
+        BULK,
+        /** For asking whether a link works, which a backlog on it must not delay. */
+        PROBE
     }
 
     public static <Q extends MessageLite, R extends MessageLite> Method<Q, R> live(

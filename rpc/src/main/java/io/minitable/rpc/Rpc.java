@@ -3,6 +3,9 @@ package io.minitable.rpc;
 import com.google.protobuf.MessageLite;
 import io.minitable.protocol.Empty;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +30,14 @@ public interface Rpc {
     /** Answers the method on this node. Until then, callers get a {@link NoAnswerException}. */
     <Q extends MessageLite, R extends MessageLite> void serve(
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+
+    /** Names nodes of the cluster through which, and to which, this process may relay calls round a cut link. */
+    default void introduce(Collection<String> addresses) {}
+
+    /** The addresses that this process reaches only through a relay, each with the relay's. */
+    default SortedMap<String, String> detours() {
+        return Collections.emptySortedMap();
+    }
 
     /** Takes the messages that peers {@link #send}. */
     default <Q extends MessageLite> void receive(Method<Q, Empty> method, Consumer<Q> handler) {

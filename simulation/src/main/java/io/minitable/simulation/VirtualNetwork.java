@@ -29,6 +29,7 @@ public final class VirtualNetwork {
     private final Map<String, List<Runnable>> remembered = new TreeMap<>();
     private int rememberedForEachMethod;
     private boolean repeated;
+    private boolean relays;
     private Conditions conditions = Conditions.HEALTHY;
     private Predicate<Packet> holdRule = _ -> false;
     private Consumer<Packet> observer = _ -> {};
@@ -57,6 +58,15 @@ public final class VirtualNetwork {
 
     public void setConditions(Conditions conditions) {
         this.conditions = conditions;
+    }
+
+    /** Processes that start from now on route round cut links, as real ones do. Otherwise a cut stands for one with no way round. */
+    public void allowRelays() {
+        relays = true;
+    }
+
+    public boolean hasRelays() {
+        return relays;
     }
 
     /** Drops all that one address sends to the other. */

@@ -10,10 +10,12 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.detour.Detours;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -28,6 +30,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     private final World world;
     private final VirtualRpc rpc;
+    private final Rpc routedRpc;
     private long monotonicOffsetNanos;
     private final Queue<Runnable> heldByPause = new ArrayDeque<>();
     private BiConsumer<String, Throwable> onHalt;
@@ -45,6 +48,9 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         this.rpc = new VirtualRpc(this, world.network());
         this.monotonicOffsetNanos = random.nextLong(-(1L << 50), 1L << 50);
         this.onHalt = (reason, cause) -> world.fail(self.getName() + " halted: " + reason, cause);
+        this.routedRpc = world.network().hasRelays()
+                ? new Detours(this, rpc, rpc::hangUp, random, meters()).rpcOn(this, rpc)
+                : rpc;
     }
 
     /** Nothing of this process runs again. What its disks keep is for the test to decide. */
@@ -167,6 +173,12 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         return world.nowNanos() + monotonicOffsetNanos;
     }
 
+    /** Two worlds of one seed differ in it once their timing does. */
+    @Override
+    public long entropy() {
+        return new SplittableRandom(self().getId() ^ nanoTime()).nextLong();
+    }
+
     @Override
     public long wallClockMicros() {
         return EPOCH_MICROS + world.nowNanos() / 1_000 + wallClockErrorMicros;
@@ -189,7 +201,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     @Override
     public Rpc rpc() {
-        return rpc;
+        return routedRpc;
     }
 
     private static final class VirtualTimer implements Timer, Runnable {

@@ -13,6 +13,7 @@ import io.minitable.rpc.Rpc;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -26,6 +27,10 @@ final class VirtualRpc implements Rpc {
     private final VirtualProcess process;
     private final VirtualNetwork network;
     private final Map<String, Function<?, ?>> handlers = new HashMap<>();
+    private final Map<Long, Call> inFlight = new LinkedHashMap<>();
+    private long calls;
+
+    private record Call(String address, CompletableFuture<?> result) {}
 
     VirtualRpc(VirtualProcess process, VirtualNetwork network) {
         this.process = process;
@@ -46,7 +51,12 @@ final class VirtualRpc implements Rpc {
         }
         Loop.Timer timer = process.schedule(
                 timeout, () -> result.completeExceptionally(new NoAnswerException(address, "timed out", true)));
-        result.whenComplete((_, _) -> timer.cancel());
+        long id = ++calls;
+        inFlight.put(id, new Call(address, result));
+        result.whenComplete((_, _) -> {
+            timer.cancel();
+            inFlight.remove(id);
+        });
         deliver(address, method, request, (response, thrown) -> {
             if (thrown == null) {
                 answer(address, method, response, () -> result.complete(response));
@@ -68,6 +78,16 @@ final class VirtualRpc implements Rpc {
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
         if (handlers.put(method.name(), handler) != null) {
             throw new IllegalStateException(method.name() + " is served twice");
+        }
+    }
+
+    /** Fails the calls to the address that are in flight. */
+    void hangUp(String address) {
+        for (Call call : inFlight.values()) {
+            if (call.address.equals(address)) {
+                process.execute(() ->
+                        call.result.completeExceptionally(new NoAnswerException(address, "the link is cut", true)));
+            }
         }
     }
 

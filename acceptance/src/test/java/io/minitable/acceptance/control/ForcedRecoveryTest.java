@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
+import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalNode;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,6 +15,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -123,6 +126,35 @@ class ForcedRecoveryTest {
                     .formatted(cluster.value("SELECT table_id FROM minitable.kept_data WHERE name = 'notes'")));
             assertThat(cluster.query(ROWS.formatted(""))).hasSize(2);
             patiently().until(() -> sample(cluster).size() == 2);
+        }
+    }
+
+    @Test
+    void theStatusGivesTheCommandThatEndsABlockOfTheControllers(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = TestCluster.start(1, 1, Map.of())) {
+            List<LocalNode> controllers = cluster.nodes(RoleName.CONTROLLER);
+            for (LocalNode lost : controllers.subList(1, 3)) {
+                cluster.wipe(lost);
+            }
+            Layout layout = cluster.local().layout();
+            String status = Program.minitable(
+                            folder,
+                            "cluster",
+                            "status",
+                            "--dir",
+                            cluster.local().dir().toString())
+                    .awaitExit(0);
+            Matcher advice = Pattern.compile("restart controller-1 with --set ([a-z_.]+)=(\\S+),")
+                    .matcher(status);
+            assertThat(advice.find()).as(status).isTrue();
+
+            cluster.stop(controllers.getFirst());
+            cluster.local()
+                    .with(layout.withSettings(Map.of(advice.group(1), advice.group(2))))
+                    .start();
+
+            cluster.execute("CREATE TABLE notes (id integer PRIMARY KEY)", "INSERT INTO notes VALUES (1)");
+            assertThat(cluster.query(ROWS.formatted(""))).hasSize(1);
         }
     }
 

@@ -1,8 +1,12 @@
 package io.minitable.cli.cluster;
 
+import io.minitable.control.group.ControllerProbes;
+import io.minitable.core.MinitableException;
 import io.minitable.node.NodeSummary;
+import io.minitable.protocol.CutLink;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.KeptData;
+import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.TabletListing;
@@ -21,6 +25,7 @@ import java.util.Optional;
 record ControllersView(
         Catalog catalog,
         List<NodeSummary> nodes,
+        List<CutLink> cutLinks,
         List<TabletListing> tablets,
         SampleStatusReply samples,
         List<KeptData> kept) {
@@ -42,9 +47,25 @@ record ControllersView(
                     Futures.await(nodes).getNodesList().stream()
                             .map(NodeSummary::of)
                             .toList(),
+                    Futures.await(nodes).getCutLinksList(),
                     Futures.await(tablets).getTabletsList(),
                     Futures.await(samples),
                     Futures.await(kept).getKeptList());
+        } catch (MinitableException unanswered) {
+            throw explained(unanswered, addresses, certificates);
+        }
+    }
+
+    /** Asks each controller for itself why none leads. */
+    private static MinitableException explained(
+            MinitableException unanswered, List<String> addresses, Optional<Path> certificates) {
+        try (ProcessEnvironment environment = ProcessEnvironment.startClient(certificates)) {
+            List<ProbeControllerResponse> answers = Futures.await(ControllerProbes.ask(environment.rpc(), addresses));
+            return answers.isEmpty()
+                    ? unanswered
+                    : unanswered
+                            .state()
+                            .error(unanswered.getMessage() + "\n\n" + LeaderlessControllers.describe(answers));
         }
     }
 }

@@ -10,12 +10,15 @@ import io.minitable.protocol.TableSampleStatus;
 import io.minitable.protocol.TabletListing;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The part of {@code minitable cluster status} that is about tables: a line for each, then what needs attention. */
 final class TablesStatus {
     private static final long LATE_MICROS = 2 * Micros.PER_SECOND;
     private static final int MAX_TABLETS_SHOWN = 20;
+    private static final List<String> STATES_WITHOUT_SERVICE = List.of("unavailable", "starting");
 
     private final ControllersView view;
     private final TextTable tables = new TextTable("TABLE", "TABLETS", "SAMPLES", "AGE");
@@ -31,21 +34,35 @@ final class TablesStatus {
         view.kept()
                 .forEach(data -> kept.add(
                         data.getKind(), data.getName(), String.join(",", data.getNodesList()), data.getDetail()));
-        return kept.isEmpty() ? tables : tables + "\n\n" + kept;
+        TextTable links = new TextTable("CUT FROM", "TO", "RELAYED BY");
+        view.cutLinks().forEach(link -> links.add(link.getFrom(), link.getTo(), link.getRelay()));
+        return tables
+                + Stream.of(kept, links)
+                        .filter(table -> !table.isEmpty())
+                        .map(table -> "\n\n" + table)
+                        .collect(joining());
     }
 
     private String describe() {
         view.catalog().tables().stream()
                 .sorted(Comparator.comparing(Catalog.Table::name))
                 .forEach(this::add);
-        view.tablets().stream()
+        List<TabletListing> unready = view.tablets().stream()
                 .filter(tablet -> !tablet.getState().equals("ready"))
-                .sorted(Comparator.comparing(tablet -> !tablet.getState().equals("unavailable")))
+                .sorted(Comparator.comparing(tablet -> !STATES_WITHOUT_SERVICE.contains(tablet.getState())))
+                .toList();
+        unready.stream()
                 .limit(MAX_TABLETS_SHOWN)
                 .forEach(tablet -> troubles.add(
                         tablet.getTableName(),
                         "tablet " + tablet.getRoute().getTabletId(),
                         tablet.getState() + ": " + tablet.getDetail()));
+        if (unready.size() > MAX_TABLETS_SHOWN) {
+            troubles.add(
+                    null,
+                    (unready.size() - MAX_TABLETS_SHOWN) + " more",
+                    "SELECT * FROM minitable.tablets WHERE state <> 'ready'");
+        }
         return troubles.isEmpty() ? tables.toString() : tables + "\n\n" + troubles;
     }
 
@@ -57,12 +74,15 @@ final class TablesStatus {
         boolean hasWatermark = status.getWatermark().hasReady();
         long ageMicros =
                 view.samples().getClock().getNowMicros() - status.getWatermark().getWatermark();
+        boolean hasAge = status.getWatermark().getWatermark()
+                >= view.samples().getClock().getUnbrokenSinceMicros();
+        String age = hasAge ? "%,d ms".formatted(ageMicros / 1_000) : "unknown";
         tables.add(
                 table.name(),
                 countTablets(table),
                 table.sampleRates().isEmpty() ? null : listSamples(table, status),
-                hasWatermark ? "%,d ms".formatted(ageMicros / 1_000) : null);
-        if (hasWatermark && ageMicros > LATE_MICROS) {
+                hasWatermark ? age : null);
+        if (hasWatermark && (!hasAge || ageMicros > LATE_MICROS)) {
             troubles.add(table.name(), "watermark", status.getHoldback().getExplanation());
         }
     }

@@ -145,6 +145,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setCatalogVersion(catalog.current().version())
                 .setRememberedVersion(catalog.remembered().getVersion())
                 .addAllSetAside(setAside)
+                .putAllDetours(environment.rpc().detours())
                 .build();
         return controllers
                 .call(ControlMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)

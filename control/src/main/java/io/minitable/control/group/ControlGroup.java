@@ -9,6 +9,7 @@ import io.minitable.control.state.NodeRegistry;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
+import io.minitable.protocol.ControllerLog;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.replication.ReplicaStatus;
@@ -34,6 +35,7 @@ public final class ControlGroup {
     private static final Logger LOG = LoggerFactory.getLogger(ControlGroup.class);
     private static final long GROUP_ID = 1;
     private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(100);
+    private static final Duration INTRODUCTION_INTERVAL = Duration.ofSeconds(1);
     private static final int UPKEEPS_BETWEEN_COMPLAINTS = 100;
     private static final Duration HANDOVER_TIME = Duration.ofMillis(300);
 
@@ -62,13 +64,16 @@ public final class ControlGroup {
     }
 
     private void begin() {
-        probes.serve(this::hasHistory);
+        probes.serve(this::hasHistory, () -> replica().map(this::describeLog));
         host.useArbiters("tablet", this::tabletServers);
         if (!hasHistory()) {
             new Founding(environment, probes, this::hasHistory, this::found).attempt();
         }
-        replica().filter(group -> forceToken.equals(forceTokenOf(group))).ifPresent(this::force);
+        replica()
+                .filter(group -> forceTokenOf(group).equals(Optional.of(forceToken)))
+                .ifPresent(this::force);
         environment.loop().every(UPKEEP_INTERVAL, this::keepUp);
+        environment.loop().every(INTRODUCTION_INTERVAL, this::introduceNodes);
     }
 
     private Optional<ReplicatedGroup<ControlResult>> replica() {
@@ -91,18 +96,31 @@ public final class ControlGroup {
     }
 
     public Optional<String> forceToken() {
-        return replica().map(this::forceTokenOf);
+        return replica().flatMap(this::forceTokenOf);
     }
 
-    /** It names this node and its members' index, so a setting that is left in place, or given to all, forces once. */
-    private String forceTokenOf(ReplicatedGroup<ControlResult> group) {
-        return environment.self().getName() + "@" + group.members().getIndex();
+    /**
+     * It names this node and its members' index, so a setting that is left in place, or given to all, forces once. A replica
+     * that has lost its state has none.
+     */
+    private Optional<String> forceTokenOf(ReplicatedGroup<ControlResult> group) {
+        return Optional.of(environment.self().getName() + "@" + group.members().getIndex())
+                .filter(_ -> group.status().hasState());
     }
 
     private void force(ReplicatedGroup<ControlResult> group) {
         LOG.warn("Forced by an operator: this controller goes on alone, and what only the others knew is lost");
         leadership.noteLostHistory();
         var _ = group.force();
+    }
+
+    /** Every controller knows every node, and so can relay calls to it. */
+    private void introduceNodes() {
+        environment
+                .rpc()
+                .introduce(state.nodes().all().stream()
+                        .map(record -> NodeRegistry.refOf(record).getAddress())
+                        .toList());
     }
 
     private void keepUp() {
@@ -118,6 +136,18 @@ public final class ControlGroup {
         });
     }
 
+    private ControllerLog describeLog(ReplicatedGroup<ControlResult> group) {
+        ReplicaStatus status = group.status();
+        return ControllerLog.newBuilder()
+                .setLastTerm(status.lastTerm())
+                .setLastIndex(status.lastIndex())
+                .setDamaged(status.damaged())
+                .addAllWaitingFor(
+                        status.waitingFor().stream().map(NodeRef::getName).toList())
+                .setForceToken(forceTokenOf(group).orElse(""))
+                .build();
+    }
+
     private void complain(ReplicatedGroup<ControlResult> group) {
         ReplicaStatus status = group.status();
         LOG.warn(
@@ -128,7 +158,7 @@ public final class ControlGroup {
                 status.damaged() ? "damaged log" : "log",
                 status.lastTerm(),
                 status.lastIndex(),
-                forceTokenOf(group));
+                forceTokenOf(group).orElse("missing, as it has lost its state"));
     }
 
     /** The voters should be whoever last registered as a controller at each address of the join list. */

@@ -2,16 +2,19 @@ package io.minitable.control.group;
 
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ControllerLog;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Asks the controllers about themselves, and answers such questions. It works without a leader. */
 public final class ControllerProbes {
@@ -45,14 +48,13 @@ public final class ControllerProbes {
     }
 
     /** Starts answering, once the disk has been read. A folder that has lost only its log still has a history. */
-    void serve(BooleanSupplier hasHistory) {
-        environment
-                .rpc()
-                .serve(
-                        PROBE,
-                        _ -> CompletableFuture.completedFuture(describeSelf()
-                                .setHasHistory(hasHistory.getAsBoolean() || agent.belongsToCluster())
-                                .build()));
+    void serve(BooleanSupplier hasHistory, Supplier<Optional<ControllerLog>> log) {
+        environment.rpc().serve(PROBE, _ -> {
+            ProbeControllerResponse.Builder self =
+                    describeSelf().setHasHistory(hasHistory.getAsBoolean() || agent.belongsToCluster());
+            log.get().ifPresent(self::setLog);
+            return CompletableFuture.completedFuture(self.build());
+        });
     }
 
     ProbeControllerResponse.Builder describeSelf() {
@@ -66,10 +68,13 @@ public final class ControllerProbes {
 
     /** The answers that came in time, this controller's among them, in the order of the addresses. */
     CompletableFuture<List<ProbeControllerResponse>> askAll() {
+        return ask(environment.rpc(), addresses);
+    }
+
+    /** The answers of these controllers that came in time. */
+    public static CompletableFuture<List<ProbeControllerResponse>> ask(Rpc rpc, List<String> addresses) {
         List<CompletableFuture<Optional<ProbeControllerResponse>>> calls = addresses.stream()
-                .map(address -> environment
-                        .rpc()
-                        .call(address, PROBE, Empty.getDefaultInstance(), TIMEOUT)
+                .map(address -> rpc.call(address, PROBE, Empty.getDefaultInstance(), TIMEOUT)
                         .handle((answer, _) -> Optional.ofNullable(answer)))
                 .toList();
         return Futures.all(calls)

@@ -11,15 +11,11 @@ import io.minitable.replication.ReplicatedGroup;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The group's log as one leadership may use it. Nothing that was decided in one term is proposed in another. */
 final class TermLog implements ControlLog {
-    /** Small enough that ids stay behind the cluster's time in microseconds, to which they skip at a break. */
-    private static final int MAX_GAP = 100_000;
-
     private final Environment environment;
     private final ReplicatedGroup<ControlResult> group;
     private final long term;
@@ -42,7 +38,7 @@ final class TermLog implements ControlLog {
     @Override
     public CompletableFuture<ControlResult> propose(ControlCommand.Builder command) {
         ByteString bytes = command.setFormatVersion(ControlState.FORMAT_VERSION)
-                .setGap(unpredictableGap())
+                .setEntropy(environment.entropy())
                 .build()
                 .toByteString();
         if (bytes.size() > ReplicatedGroup.MAX_COMMAND_BYTES) {
@@ -55,13 +51,6 @@ final class TermLog implements ControlLog {
             }
             return result;
         });
-    }
-
-    /** A machine that is restored with its memory repeats its random numbers, but not the nanosecond at which it proposes. */
-    private int unpredictableGap() {
-        return new SplittableRandom(
-                        environment.self().getId() ^ environment.loop().nanoTime())
-                .nextInt(1, MAX_GAP);
     }
 
     @Override

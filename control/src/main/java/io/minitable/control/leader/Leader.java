@@ -213,7 +213,11 @@ public final class Leader {
     }
 
     public CompletableFuture<ListNodesResponse> listNodes() {
-        return term.log().barrier().thenCompose(_ -> listings.nodes());
+        return term.log()
+                .barrier()
+                .thenCompose(_ -> listings.nodes())
+                .thenApply(listed ->
+                        listed.toBuilder().addAllCutLinks(nodes.cutLinks()).build());
     }
 
     public CompletableFuture<ListKeptDataResponse> listKeptData() {

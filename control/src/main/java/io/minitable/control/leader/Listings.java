@@ -122,8 +122,9 @@ final class Listings {
             troubles.add("its leader has not reported its last split or move");
         }
         if (table.isFollowedByGap(tablet)) {
-            troubles.add("the keys from (" + Key.from(tablet.getKeys().getEnd())
-                    + ") on are in a tablet that no leader has reported");
+            troubles.add(
+                    "the keys from (" + Key.from(tablet.getKeys().getEnd())
+                            + ") on are in a tablet that no leader has reported; if this lasts, start the servers that are down, or else restore the table from a backup");
         }
         return troubles;
     }
@@ -149,7 +150,9 @@ final class Listings {
                         down.isEmpty()
                                 ? "if this lasts"
                                 : "start " + String.join(" and ", TabletChanges.names(down))
-                                        + " or, if that data is lost for good",
+                                        + (down.size() == 1 && hasSurvivor
+                                                ? ", with an empty folder if its own is lost; if the tablet still waits"
+                                                : " or, if that data is lost for good"),
                         tablet.getTabletId(),
                         hasSurvivor ? "" : ", accept_empty => true"));
     }

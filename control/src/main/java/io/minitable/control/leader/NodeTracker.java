@@ -7,6 +7,7 @@ import io.minitable.control.placement.SlowServers;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.CutLink;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeDescription;
@@ -173,6 +174,28 @@ final class NodeTracker {
                                 .addNodes(heartbeat.getNode().getNode().getName())
                                 .build()))
                 .toList();
+    }
+
+    /** The links that the nodes which are up say they are going round. */
+    List<CutLink> cutLinks() {
+        Map<String, String> names = new HashMap<>();
+        term.state().nodes().all().stream()
+                .filter(record -> !record.getReplaced())
+                .map(NodeRegistry::refOf)
+                .forEach(node -> names.put(node.getAddress(), node.getName()));
+        List<CutLink> links = new ArrayList<>();
+        heartbeats.forEach((id, heartbeat) -> {
+            if (isUp(id)) {
+                heartbeat
+                        .getDetoursMap()
+                        .forEach((to, relay) -> links.add(CutLink.newBuilder()
+                                .setFrom(heartbeat.getNode().getNode().getName())
+                                .setTo(names.getOrDefault(to, to))
+                                .setRelay(names.getOrDefault(relay, relay))
+                                .build()));
+            }
+        });
+        return links;
     }
 
     Duration listeningFor() {

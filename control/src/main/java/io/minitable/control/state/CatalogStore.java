@@ -27,11 +27,11 @@ final class CatalogStore implements CatalogEditor {
     private Catalog catalog =
             new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
     private long nextId = 1;
-    private int idGap;
-    private int versionGap;
+    private long idGap;
+    private long versionGap;
 
     /** The command's first id, and its first version, come after a gap of this size. */
-    void beginCommand(int gap) {
+    void beginCommand(long gap) {
         idGap = gap;
         versionGap = gap;
     }

@@ -33,6 +33,15 @@ public final class ControlState {
     /** More clock epochs than a forced controller can have missed. */
     private static final long LOST_HISTORY_MARGIN = 1_000_000;
 
+    /** Ids and versions are meant to stay below the cluster's time in nanoseconds, so that a skip to it passes all that were lost. */
+    private static final long IDS_PER_MICRO = 1_000;
+
+    /** The year 2116. A wrong date must not use up the ids. */
+    private static final long LAST_MICROS = Long.MAX_VALUE / 2 / IDS_PER_MICRO;
+
+    private static final long MIN_GAP_RANGE = 1L << 20;
+    private static final long MAX_GAP_RANGE = 1L << 34;
+
     private final CatalogStore catalog = new CatalogStore();
     private final TabletDirectory directory = new TabletDirectory();
     private final NodeRegistry nodes = new NodeRegistry();
@@ -80,8 +89,20 @@ public final class ControlState {
 
     /** Where ids and catalog versions go on, if a history that is forgotten may have lasted until this time. */
     public long skipTarget(long passedMicros, RandomGenerator random) {
-        long passed = Math.max(passedMicros, Math.max(nextId(), catalog().version()));
-        return passed + random.nextLong(1, Micros.PER_SECOND);
+        return Math.max(idAt(passedMicros), highestCounter()) + random.nextLong(1, idAt(Micros.PER_SECOND));
+    }
+
+    /** A command may take a quarter of the room that is left below the cluster's time. */
+    private long largestGap() {
+        return Math.clamp((idAt(clock.getCeilingMicros()) - highestCounter()) / 4, MIN_GAP_RANGE, MAX_GAP_RANGE);
+    }
+
+    private static long idAt(long micros) {
+        return Math.min(micros, LAST_MICROS) * IDS_PER_MICRO;
+    }
+
+    private long highestCounter() {
+        return Math.max(nextId(), catalog().version());
     }
 
     public Optional<ControlResult> resultOf(long requestId) {
@@ -101,7 +122,7 @@ public final class ControlState {
             return earlier;
         }
         long catalogVersion = catalog().version();
-        catalog.beginCommand(command.getGap());
+        catalog.beginCommand(command.getEntropy() == 0 ? 0 : 1 + Math.floorMod(command.getEntropy(), largestGap()));
         ControlResult.Builder result = ControlResult.newBuilder();
         try {
             carryOut(command, result);

@@ -32,9 +32,13 @@ import picocli.CommandLine.Option;
         name = "bench-failures",
         showDefaultValues = true,
         sortOptions = false,
-        description = "Measure write latency and answer age through a backfill, a crash and pauses.")
+        description = "Measure write latency and answer age through a backfill, pauses, crashes and slow nodes.")
 public final class FailureBenchCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofMinutes(10);
+    /** A slow node runs for a fifth of the time. */
+    private static final Duration STALL = Duration.ofMillis(200);
+
+    private static final Duration BETWEEN_STALLS = Duration.ofMillis(50);
     private static final long FRESH_MILLIS = 500;
     private static final String ROW = "%-24s %7s %9s %9s %8s %8s %8s %7s%n";
 
@@ -93,9 +97,7 @@ public final class FailureBenchCommand implements Callable<Integer> {
             await(sql, "SELECT bool_and(state = 'ready') FROM minitable.samples");
         });
         measure("no fault, with " + added, run, () -> rest(phaseSeconds));
-        measure("one replica paused", run, () -> pause(samples.subList(0, 1), phaseSeconds));
-        measure("it catches up", run, () -> rest(phaseSeconds));
-        measure("all replicas paused", run, () -> pause(samples, pauseSeconds));
+        measure("all replicas paused", run, () -> pause(samples, Duration.ofSeconds(pauseSeconds)));
         sql.execute("SET minitable.on_stale = 'mark'");
         measure(
                 "until fresh again",
@@ -105,20 +107,55 @@ public final class FailureBenchCommand implements Callable<Integer> {
                         "SELECT minitable_age_ms() < %d, count(*) FROM %s TABLESAMPLE BERNOULLI (0.0001)"
                                 .formatted(FRESH_MILLIS, plan.table())));
         measure("afterwards", run, () -> rest(phaseSeconds));
-        measure("tablet server killed", run, () -> {
-            cluster.nodes(RoleName.TABLET).getFirst().signal("KILL");
-            rest(phaseSeconds);
-        });
-        measure("one replica killed", run, () -> {
-            samples.getFirst().signal("KILL");
-            rest(phaseSeconds);
-        });
+        for (RoleName role : List.of(RoleName.CONTROLLER, RoleName.TABLET, RoleName.SAMPLE)) {
+            strikeOne(cluster, run, sql, role);
+        }
     }
 
-    private static void pause(List<LocalNode> nodes, int seconds) throws InterruptedException {
+    /** Each fault hits the node of the role that leads the most, and is measured until that node has had time to catch up. */
+    private void strikeOne(LocalCluster cluster, Run run, Statement sql, RoleName role)
+            throws IOException, SQLException, InterruptedException {
+        LocalNode paused = busiest(cluster, sql, role);
+        measure(role + " paused", run, () -> pause(List.of(paused), Duration.ofSeconds(phaseSeconds)));
+        measure("  it wakes", run, () -> rest(phaseSeconds));
+        LocalNode killed = busiest(cluster, sql, role);
+        measure(role + " killed", run, () -> {
+            killed.signal("KILL");
+            rest(phaseSeconds);
+        });
+        measure("  it starts again", run, () -> {
+            cluster.start();
+            rest(phaseSeconds);
+        });
+        LocalNode slow = busiest(cluster, sql, role);
+        measure(role + " slow", run, () -> {
+            long endNanos = System.nanoTime() + Duration.ofSeconds(phaseSeconds).toNanos();
+            while (System.nanoTime() - endNanos < 0) {
+                pause(List.of(slow), STALL);
+                Thread.sleep(BETWEEN_STALLS);
+            }
+        });
+        measure("  it recovers", run, () -> rest(phaseSeconds));
+    }
+
+    private static LocalNode busiest(LocalCluster cluster, Statement sql, RoleName role) throws SQLException {
+        try (ResultSet names =
+                sql.executeQuery("SELECT name FROM minitable.nodes ORDER BY leads_controllers DESC, leaders DESC")) {
+            while (names.next()) {
+                for (LocalNode node : cluster.nodes(role)) {
+                    if (node.name().equals(names.getString(1))) {
+                        return node;
+                    }
+                }
+            }
+        }
+        throw new SQLException("the controllers list no " + role);
+    }
+
+    private static void pause(List<LocalNode> nodes, Duration time) throws InterruptedException {
         try {
             nodes.forEach(node -> node.signal("STOP"));
-            rest(seconds);
+            Thread.sleep(time);
         } finally {
             nodes.forEach(node -> node.signal("CONT"));
         }

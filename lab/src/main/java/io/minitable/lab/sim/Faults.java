@@ -145,6 +145,22 @@ final class Faults {
         return kind.name().toLowerCase(Locale.ROOT) + " " + node.name();
     }
 
+    /** Cuts one node's links to all the nodes of a role, inwards, outwards or both ways, and says which. */
+    String cutLinks() {
+        String name = any(cluster.nodes(), random).name();
+        NodeRole role = any(cluster.nodes(), random).role();
+        String way = any(List.of("from", "to", "from and to"), random);
+        for (SimulatedNode other : cluster.nodes(role)) {
+            if (!other.name().equals(name) && !way.equals("to")) {
+                network.cutOneWay(other.name(), name);
+            }
+            if (!other.name().equals(name) && !way.equals("from")) {
+                network.cutOneWay(name, other.name());
+            }
+        }
+        return "cut the links of %s %s every %s".formatted(name, way, role);
+    }
+
     private void stop(List<SimulatedNode> nodes, Consumer<SimulatedNode> how) {
         if (nodes.stream().noneMatch(node -> bereaved.contains(node.role())) || recover()) {
             nodes.forEach(how);

@@ -105,8 +105,10 @@ final class Rescuer {
         }
         List<CompletableFuture<?>> forces = new ArrayList<>();
         for (TabletListing tablet : tablets) {
-            if (Messages.leader(tablet.getRoute()).isEmpty()) {
-                forces.add(force(tablet.getRoute(), true));
+            // The operator types the very command that the status gives, and knows no other.
+            if (tablet.getDetail()
+                    .contains("CALL minitable.force_tablet(" + tablet.getRoute().getTabletId() + ",")) {
+                forces.add(force(tablet.getRoute(), tablet.getDetail().contains("accept_empty => true")));
             }
         }
         forces.forEach(world::await);

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * four also has disasters, after which every answer has to be right, or its loss reported.
  */
 public final class Simulation {
+    private static final Duration LASTING_CUT = Duration.ofSeconds(10);
     private static final int STEPS = 40;
     private static final int STEPS_AROUND_A_DISASTER = 8;
 
@@ -48,6 +49,9 @@ public final class Simulation {
         this.trace = trace;
         Map<String, String> settings = settings(random);
         note("settings " + settings);
+        if (random.nextInt(4) > 0) {
+            world.network().allowRelays();
+        }
         this.cluster = new SimulatedCluster(world, settings, random.nextInt(4, 6), random.nextInt(2, 4));
         checkState(
                 cluster.settings().unread().isEmpty(),
@@ -90,6 +94,9 @@ public final class Simulation {
         startLoad();
         steps(STEPS);
         settle();
+        if (world.network().hasRelays()) {
+            outlastCut();
+        }
         workload.finish();
         requireNoNewLoss(0);
         if (cluster.nodes().stream()
@@ -97,6 +104,15 @@ public final class Simulation {
                 .anyMatch(aside -> aside.defect() == Defect.LOST_HISTORY)) {
             throw new AssertionError("a sample was set aside, though nothing was lost");
         }
+    }
+
+    /** Cuts links of a whole cluster, and demands progress while they stay cut. */
+    private void outlastCut() {
+        workload.stop();
+        cluster.catalog().tables().forEach(table -> workload.awaitFresh(table.name()));
+        note(faults.cutLinks());
+        workload.requireProgressFor(LASTING_CUT);
+        settle();
     }
 
     private void runDisasters() {
@@ -138,7 +154,7 @@ public final class Simulation {
             requireNoNewLoss(lossesBefore);
         }
         String outcome = !whole ? "refused" : rescuer.excuses().coversAnyKey() ? "reported" : "right";
-        note(kind + " ends " + outcome);
+        note(kind + " ends " + outcome + (whole ? "" : cluster.describe()));
         outcomes.merge("simulation.disasters " + kind + " " + outcome, 1.0, Double::sum);
         return whole;
     }

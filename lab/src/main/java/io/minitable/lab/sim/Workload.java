@@ -15,10 +15,12 @@ import io.minitable.lab.sim.history.History;
 import io.minitable.lab.sim.history.Version;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ public final class Workload {
     public static final int KEYS = 64;
 
     private static final long FRESH_MICROS = 1_000_000;
+    private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(5);
     private static final Duration LONGEST_SAMPLE_READ = Duration.ofSeconds(4);
 
     private final SimulatedCluster cluster;
@@ -101,6 +104,43 @@ public final class Workload {
         check(new Excuses());
     }
 
+    /** Over and over for this time, each gateway has to write every key, and then read a fresh watermark above its writes. */
+    public void requireProgressFor(Duration time) {
+        awaitIdle();
+        long endNanos = world.nowNanos() + time.toNanos();
+        while (world.nowNanos() < endNanos) {
+            List<Catalog.Table> tables =
+                    List.copyOf(clients.getFirst().gateway().agent().catalog().tables());
+            long wanted = history.acknowledgedWrites() + (long) KEYS * tables.size() * clients.size();
+            clients.forEach(client -> tables.forEach(
+                    table -> keys().forEach(key -> client.writers().put(table, key))));
+            requireSoon("writes", () -> history.acknowledgedWrites() == wanted);
+            long timestamp = history.latestTimestamp();
+            requireSoon(
+                    "fresh watermarks",
+                    () -> clients.stream()
+                            .allMatch(client -> tables.stream()
+                                    .filter(table -> !table.sampleRates().isEmpty())
+                                    .allMatch(table -> world.await(client.analyst()
+                                            .readWatermark(table.id())
+                                            .handle((reading, failure) ->
+                                                    failure == null && isFresh(reading, table, timestamp))))));
+            world.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private void requireSoon(String what, BooleanSupplier condition) {
+        long endNanos = world.nowNanos() + LONGEST_OUTAGE.toNanos();
+        if (!cluster.holdsWithin(LONGEST_OUTAGE, condition) || world.nowNanos() > endNanos) {
+            throw new AssertionError(what + " did not resume within " + LONGEST_OUTAGE + cluster.describe());
+        }
+    }
+
+    private static boolean isFresh(WatermarkReading reading, Catalog.Table table, long timestamp) {
+        long watermark = reading.watermark(table.id());
+        return watermark >= timestamp && reading.maxAgeMicros(watermark).orElse(Long.MAX_VALUE) < FRESH_MICROS;
+    }
+
     /** Checks the history so far. */
     public void check(Excuses excuses) {
         if (world.network().hasRepeated()) {
@@ -161,11 +201,10 @@ public final class Workload {
         Rate largest = Rate.parse(rates.getLast());
         return world.await(analyst.readWatermark(table.id())
                 .thenCompose(reading -> {
-                    long watermark = reading.watermark(table.id());
-                    boolean fresh = reading.isReady(table.id(), largest)
-                            && watermark >= timestamp
-                            && reading.maxAgeMicros(watermark).orElse(Long.MAX_VALUE) < FRESH_MICROS;
-                    return fresh ? analyst.read(table, largest, watermark) : CompletableFuture.completedFuture(false);
+                    boolean fresh = reading.isReady(table.id(), largest) && isFresh(reading, table, timestamp);
+                    return fresh
+                            ? analyst.read(table, largest, reading.watermark(table.id()))
+                            : CompletableFuture.completedFuture(false);
                 })
                 .exceptionally(_ -> false));
     }

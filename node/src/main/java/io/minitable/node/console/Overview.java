@@ -56,7 +56,7 @@ final class Overview {
 
     record TabletRow(
             String table,
-            long id,
+            String id,
             String startKey,
             String leader,
             List<String> replicas,
@@ -128,7 +128,7 @@ final class Overview {
         TabletRoute route = listing.getRoute();
         return new TabletRow(
                 listing.getTableName(),
-                route.getTabletId(),
+                Long.toString(route.getTabletId()),
                 Key.from(route.getKeys().getStart()).toString(),
                 Messages.leader(route).map(NodeRef::getName).orElse(""),
                 route.getReplicasList().stream().map(NodeRef::getName).toList(),

@@ -70,7 +70,7 @@ const NODE_COLUMNS = [
 
 const TABLET_COLUMNS = [
   ["Table", (tablet) => tablet.table],
-  ["Id", (tablet) => String(tablet.id), "number"],
+  ["Id", (tablet) => tablet.id, "number"],
   ["First key", (tablet) => tablet.startKey],
   ["Leader", (tablet) => tablet.leader],
   ["Replicas", (tablet) => tablet.replicas.join(", ")],

@@ -31,6 +31,7 @@ public final class ControllerChannel {
         this.rpc = rpc;
         this.addresses = List.copyOf(addresses);
         this.leader = addresses.getFirst();
+        rpc.introduce(addresses);
     }
 
     public ControllerChannel(Environment environment, Cluster cluster) {

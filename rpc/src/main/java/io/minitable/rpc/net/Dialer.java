@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,12 @@ final class Dialer {
     void hangUp() {
         loop.execute(() ->
                 List.copyOf(connections.values()).forEach(connection -> connection.close("this process is closing")));
+    }
+
+    /** The same for one address. */
+    void hangUp(String address) {
+        loop.execute(() -> Optional.ofNullable(connections.get(address))
+                .ifPresent(connection -> connection.close("the link is cut")));
     }
 
     private OutboundConnection connectionTo(String address) {

@@ -18,7 +18,9 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
@@ -192,6 +194,19 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
     @Override
     public long wallClockMicros() {
         return Micros.of(Instant.now());
+    }
+
+    /** A seed comes from the kernel past all buffers. The time is for a kernel that did not notice its own restore. */
+    @Override
+    public long entropy() {
+        try {
+            return ByteBuffer.wrap(SecureRandom.getInstance("NativePRNGNonBlocking")
+                                    .generateSeed(Long.BYTES))
+                            .getLong()
+                    ^ System.nanoTime();
+        } catch (NoSuchAlgorithmException missing) {
+            throw halt("this system has no /dev/urandom", missing);
+        }
     }
 
     /** Closes the sockets and ends the threads. Never call it on a loop. */

@@ -9,6 +9,7 @@ import io.minitable.protocol.Empty;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Rpc;
+import io.minitable.rpc.detour.Detours;
 import io.minitable.rpc.net.InboundConnection.Service;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -17,7 +18,9 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -31,7 +34,9 @@ final class Switchboard {
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
     private final Dialer live;
     private final Dialer bulk;
+    private final Dialer probe;
     private final Counter dropped;
+    private final Detours detours;
 
     /** The bulk lane's calls are made on {@code bulkThread}, which may be the I/O thread. */
     Switchboard(
@@ -46,12 +51,21 @@ final class Switchboard {
         SslContext tls = credentials == null ? null : credentials.forNodeClient();
         this.live = new Dialer(ioThread, ioLoop, tls);
         this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls);
+        this.probe = new Dialer(ioThread, ioLoop, tls);
         this.dropped = Counter.builder("minitable.rpc.dropped")
                 .description("One-way messages dropped because the peer was unreachable or far behind")
                 .register(meters);
-        Gauge.builder("minitable.rpc.connections", () -> live.connectionCount() + bulk.connectionCount())
+        Gauge.builder(
+                        "minitable.rpc.connections",
+                        () -> live.connectionCount() + bulk.connectionCount() + probe.connectionCount())
                 .description("Connections that this node has opened to others")
                 .register(meters);
+        this.detours = new Detours(
+                ioLoop,
+                new LoopRpc(ioLoop),
+                address -> List.of(live, bulk).forEach(dialer -> dialer.hangUp(address)),
+                new SplittableRandom(),
+                meters);
     }
 
     void listen(InetSocketAddress address) {
@@ -72,13 +86,14 @@ final class Switchboard {
 
     /** The calls of the code on one loop. */
     Rpc rpcOn(ThreadLoop loop) {
-        return new LoopRpc(loop);
+        return detours.rpcOn(loop, new LoopRpc(loop));
     }
 
     /** Fails the calls in flight. */
     void hangUp() {
         live.hangUp();
         bulk.hangUp();
+        probe.hangUp();
     }
 
     static <M extends MessageLite> M requireSendable(M message) {
@@ -89,7 +104,11 @@ final class Switchboard {
     }
 
     private Dialer dialer(Method<?, ?> method) {
-        return method.lane() == Method.Lane.BULK ? bulk : live;
+        return switch (method.lane()) {
+            case LIVE -> live;
+            case BULK -> bulk;
+            case PROBE -> probe;
+        };
     }
 
     private final class LoopRpc implements Rpc {
