@@ -10,12 +10,14 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TabletListing;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
@@ -100,6 +102,29 @@ class OneHistoryTest {
 
         assertThat(columns()).containsExactly("id", "salary", "clicks");
         assertThat(catalog().state().getRolesList()).isEmpty();
+    }
+
+    @Test
+    void forgottenDropsRenamesAndViewsComeBack() {
+        cluster.createTable("docs", 1);
+        addColumn("secret");
+        addColumn("size");
+        Runnable goBack = copyControllers();
+        Catalog.Table before = catalog().requireTable("docs");
+        TableSchema after = before.schema()
+                .withColumn(1, before.schema().columns().get(1).asDropped(1))
+                .withColumn(2, before.schema().columns().get(2).withName("secret"));
+        cluster.await(client.alterTable(before, after, List.of()));
+        cluster.await(client.rename("docs", "pages"));
+        ViewDescriptor.Builder view =
+                ViewDescriptor.newBuilder().setName("all_pages").setSql("table pages");
+        view.addSourcesBuilder().setWrittenName("pages").setName("pages").addAllColumns(List.of("id", "", "secret"));
+        cluster.await(client.createView(view.build(), false));
+        goBack.run();
+
+        cluster.assertRefused(client.dropTable("pages"), SqlState.DEPENDENT_OBJECTS_EXIST);
+        assertThat(catalog().requireTable("pages").schema().columns()).isEqualTo(after.columns());
+        assertThat(catalog().state().getKeptTablesList()).isEmpty();
     }
 
     @Test

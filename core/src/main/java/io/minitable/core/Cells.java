@@ -10,6 +10,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -24,6 +25,7 @@ public final class Cells {
         return switch (value) {
             case String text -> text.getBytes(UTF_8);
             case byte[] bytes -> bytes;
+            case List<?> elements -> encode(ArrayCells.format(elements));
             case Boolean flag -> new byte[] {(byte) (flag ? 1 : 0)};
             case UUID id ->
                 ByteBuffer.allocate(16)
@@ -43,7 +45,8 @@ public final class Cells {
 
     public static Object decode(ColumnType type, byte[] bytes, int offset, int length) {
         return switch (type.kind()) {
-            case TEXT, VARCHAR -> new String(bytes, offset, length, UTF_8);
+            case TEXT, VARCHAR, CHAR, JSONB -> new String(bytes, offset, length, UTF_8);
+            case ARRAY -> ArrayCells.parse(type.element(), new String(bytes, offset, length, UTF_8));
             case BYTEA -> Arrays.copyOfRange(bytes, offset, offset + length);
             case BOOLEAN -> bytes[offset] != 0;
             case UUID -> new UUID(readLong(bytes, offset, 8), readLong(bytes, offset + 8, 8));
@@ -83,7 +86,7 @@ public final class Cells {
         return decode(type, cell, 0, cell.length);
     }
 
-    private static long asLong(Object value) {
+    static long asLong(Object value) {
         return switch (value) {
             case Short _, Integer _, Long _ -> ((Number) value).longValue();
             case LocalDate date -> date.toEpochDay();

@@ -1,5 +1,8 @@
 package io.minitable.core;
 
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.core.json.JsonbWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -8,14 +11,18 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The type of a stored column.
  *
- * @param precision the digits of a {@code numeric} or the characters of a {@code varchar}; otherwise, or with no limit, 0
+ * @param precision the digits of a {@code numeric} or the characters of a {@code varchar} or {@code char}; otherwise, or with no limit, 0
  * @param scale the digits after the point of a {@code numeric}; otherwise 0
+ * @param elementKind that of an array's elements, to which the precision and the scale then belong
  */
-public record ColumnType(Kind kind, int precision, int scale) {
+public record ColumnType(
+        Kind kind, int precision, int scale, @Nullable Kind elementKind) {
     public static final ColumnType TEXT = of(Kind.TEXT);
     public static final ColumnType SMALLINT = of(Kind.SMALLINT);
     public static final ColumnType INTEGER = of(Kind.INTEGER);
@@ -28,6 +35,8 @@ public record ColumnType(Kind kind, int precision, int scale) {
     public static final ColumnType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
     public static final ColumnType BYTEA = of(Kind.BYTEA);
     public static final ColumnType UUID = of(Kind.UUID);
+
+    public static final ColumnType JSONB = of(Kind.JSONB);
 
     public static final int MAX_NUMERIC_PRECISION = 38;
     private static final Instant FIRST_INSTANT = Instant.parse("-4713-11-24T00:00:00Z");
@@ -48,7 +57,10 @@ public record ColumnType(Kind kind, int precision, int scale) {
         TIMESTAMP("timestamp without time zone", LocalDateTime.class),
         TIMESTAMPTZ("timestamp with time zone", Instant.class),
         BYTEA("bytea", byte[].class),
-        UUID("uuid", java.util.UUID.class);
+        UUID("uuid", java.util.UUID.class),
+        CHAR("character", String.class),
+        JSONB("jsonb", String.class),
+        ARRAY("array", List.class);
 
         private final String sqlName;
         private final Class<?> javaClass;
@@ -74,6 +86,23 @@ public record ColumnType(Kind kind, int precision, int scale) {
                     "a numeric column needs a precision from 1 to 38, and a scale from 0 to its precision",
                     "Write, for example, numeric(18,4).");
         }
+        if ((kind == Kind.ARRAY) != (elementKind != null)
+                || elementKind == Kind.ARRAY
+                || elementKind == Kind.CHAR
+                || elementKind == Kind.JSONB) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "a column cannot hold arrays of char(n), of jsonb or of arrays",
+                    "Use text[], or one jsonb that holds an array.");
+        }
+        if (kind == Kind.CHAR && (precision < 1 || precision > RowValue.MAX_BYTES)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "a char column needs a length from 1 to " + RowValue.MAX_BYTES,
+                    "Write, for example, char(2), or use text.");
+        }
+    }
+
+    public ColumnType(Kind kind, int precision, int scale) {
+        this(kind, precision, scale, null);
     }
 
     public static ColumnType of(Kind kind) {
@@ -88,8 +117,21 @@ public record ColumnType(Kind kind, int precision, int scale) {
         return new ColumnType(Kind.VARCHAR, maxCharacters, 0);
     }
 
+    /** The type of arrays of one dimension of this type. */
+    public ColumnType array() {
+        return new ColumnType(Kind.ARRAY, precision, scale, kind);
+    }
+
+    public ColumnType element() {
+        return new ColumnType(requireNonNull(elementKind, "not an array"), precision, scale);
+    }
+
+    /** Whether the hash of keys is defined for it. */
     public boolean canBeKey() {
-        return kind != Kind.REAL && kind != Kind.DOUBLE && kind != Kind.NUMERIC;
+        return switch (kind) {
+            case REAL, DOUBLE, NUMERIC, CHAR, JSONB, ARRAY -> false;
+            case TEXT, VARCHAR, SMALLINT, INTEGER, BIGINT, BOOLEAN, DATE, TIMESTAMP, TIMESTAMPTZ, BYTEA, UUID -> true;
+        };
     }
 
     /**
@@ -102,7 +144,10 @@ public record ColumnType(Kind kind, int precision, int scale) {
             case Float real when kind == Kind.DOUBLE -> real.doubleValue();
             case OffsetDateTime time -> coerce(time.toInstant());
             case Object other when !kind.javaClass.isInstance(other) -> throw mismatch(other);
+            case String text when kind == Kind.JSONB -> JsonbWriter.normalize(fitText(text));
+            case String text when kind == Kind.CHAR -> padded(fitText(text));
             case String text -> fitText(text);
+            case List<?> elements -> fitElements(elements);
             case BigDecimal decimal -> fitNumeric(decimal);
             case Instant instant -> fitTime(instant);
             case LocalDateTime time -> LocalDateTime.ofInstant(fitTime(time.toInstant(ZoneOffset.UTC)), ZoneOffset.UTC);
@@ -145,6 +190,17 @@ public record ColumnType(Kind kind, int precision, int scale) {
         return text.substring(0, end);
     }
 
+    private String padded(String text) {
+        return text + " ".repeat(precision - text.codePointCount(0, text.length()));
+    }
+
+    private List<@Nullable Object> fitElements(List<?> elements) {
+        ColumnType type = element();
+        return elements.stream()
+                .<@Nullable Object>map(each -> each == null ? null : type.coerce(each))
+                .toList();
+    }
+
     private BigDecimal fitNumeric(BigDecimal decimal) {
         // Judged by its exponent first, since rescaling 1e999999999 would not end.
         long wholeDigits = decimal.signum() == 0 ? Long.MIN_VALUE : (long) decimal.precision() - decimal.scale();
@@ -176,7 +232,9 @@ public record ColumnType(Kind kind, int precision, int scale) {
     /** The name as PostgreSQL prints it. */
     @Override
     public String toString() {
-        if (precision == 0) {
+        if (kind == Kind.ARRAY) {
+            return element() + "[]";
+        } else if (precision == 0) {
             return kind.sqlName;
         }
         return kind.sqlName + "(" + precision + (kind == Kind.NUMERIC ? "," + scale : "") + ")";

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An error that a user may see: it has a SQLSTATE, names its cause, and may say what to do. */
 public class MinitableException extends RuntimeException {
+    private static final int QUOTED_CHARACTERS = 200;
+
     private final SqlState state;
     private final @Nullable String hint;
 
@@ -46,6 +48,12 @@ public class MinitableException extends RuntimeException {
     public static boolean comesFromFullDisk(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .anyMatch(cause -> String.valueOf(cause.getMessage()).contains("No space left"));
+    }
+
+    /** A value for a message, in quotes. Of a long one, only the start. */
+    public static String quote(String text) {
+        boolean fits = text.length() <= QUOTED_CHARACTERS;
+        return '"' + (fits ? text : text.substring(0, QUOTED_CHARACTERS) + "...") + '"';
     }
 
     public SqlState state() {

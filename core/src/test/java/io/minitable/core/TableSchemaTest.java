@@ -50,11 +50,20 @@ class TableSchemaTest {
                 LocalDateTime.of(1, 1, 1, 0, 0, 0, 1_000),
                 Instant.parse("2027-01-05T12:00:00.123456Z"),
                 new byte[] {0, -1},
-                new UUID(-1, 7));
+                new UUID(-1, 7),
+                "é ",
+                "{\"a\": [1.0]}",
+                Arrays.asList("\"", null, "null"));
         List<Column> columns = new ArrayList<>();
         for (ColumnType.Kind kind : ColumnType.Kind.values()) {
             columns.add(Column.of(
-                    kind.name(), kind == ColumnType.Kind.NUMERIC ? ColumnType.numeric(30, 2) : ColumnType.of(kind)));
+                    kind.name(),
+                    switch (kind) {
+                        case NUMERIC -> ColumnType.numeric(30, 2);
+                        case CHAR -> new ColumnType(kind, 2, 0);
+                        case ARRAY -> ColumnType.TEXT.array();
+                        default -> ColumnType.of(kind);
+                    }));
         }
 
         assertThat(roundTrip(TableSchema.of(columns, "TEXT"), row)).containsExactlyElementsOf(row);

@@ -1,5 +1,6 @@
 package io.minitable.engine;
 
+import io.minitable.core.ArrayCells;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -34,7 +35,10 @@ public final class RowLayout {
     private record Field(String name, Column column, String type, CellType cell, boolean kept) {
         @Nullable
         Object raw(@Nullable Object value) {
-            return value == null ? null : JavaValues.toRaw(type, cell, value);
+            return value == null
+                    ? null
+                    : JavaValues.toRaw(
+                            type, cell, value instanceof List<?> elements ? ArrayCells.format(elements) : value);
         }
     }
 
@@ -66,10 +70,10 @@ public final class RowLayout {
         return "c" + position;
     }
 
-    /** The DuckDB type that stores a column. A timestamptz is a plain TIMESTAMP, in UTC. */
+    /** The DuckDB type that stores a column. A timestamptz is a plain TIMESTAMP, in UTC, and an array is the text of its cell. */
     public static String typeOf(ColumnType type) {
         return switch (type.kind()) {
-            case TEXT, VARCHAR -> "VARCHAR";
+            case TEXT, VARCHAR, CHAR, JSONB, ARRAY -> "VARCHAR";
             case REAL -> "FLOAT";
             case NUMERIC -> "DECIMAL(" + type.precision() + "," + type.scale() + ")";
             case TIMESTAMPTZ -> "TIMESTAMP";

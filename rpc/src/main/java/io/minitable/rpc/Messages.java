@@ -70,6 +70,9 @@ public final class Messages {
                 .setScale(column.type().scale())
                 .setNotNull(column.notNull())
                 .setDropped(column.dropped());
+        if (column.type().elementKind() != null) {
+            message.setElementKind(column.type().elementKind().name());
+        }
         if (column.defaultSql() != null) {
             message.setDefaultSql(column.defaultSql());
         }
@@ -80,8 +83,11 @@ public final class Messages {
     }
 
     public static Column column(ColumnDescriptor column) {
-        ColumnType type =
-                new ColumnType(ColumnType.Kind.valueOf(column.getKind()), column.getPrecision(), column.getScale());
+        ColumnType type = new ColumnType(
+                ColumnType.Kind.valueOf(column.getKind()),
+                column.getPrecision(),
+                column.getScale(),
+                column.getElementKind().isEmpty() ? null : ColumnType.Kind.valueOf(column.getElementKind()));
         byte[] cell = column.getDefaultCell().toByteArray();
         Object defaultValue = column.hasDefaultCell() ? Cells.decode(type, cell, 0, cell.length) : null;
         return new Column(

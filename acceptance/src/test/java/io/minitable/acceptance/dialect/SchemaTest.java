@@ -1,6 +1,5 @@
 package io.minitable.acceptance.dialect;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -68,7 +67,7 @@ class SchemaTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"views", "alter"})
+    @ValueSource(strings = {"views", "alter", "types"})
     void eachLineHasTheSameOutcome(String script) throws Exception {
         try (var file = SchemaTest.class.getResourceAsStream("/schema/" + script + ".sql")) {
             for (String line : new String(file.readAllBytes(), UTF_8).lines().toList()) {
@@ -130,18 +129,20 @@ class SchemaTest {
         }
     }
 
-    /** In each format, both give the same bytes, and the cluster takes them back. */
+    /** In each format, each server loads what the other gives, and the rows stay as they were. */
     private void copyBothWays(String table) throws Exception {
-        for (String format : List.of("text", "csv", "binary")) {
-            String out = "copy (select * from " + table + " order by 1) to stdout (format " + format + ")";
-            byte[] expected = copyOut(reference, out);
-            execute(source, "delete from " + table);
-            source.unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyIn(
-                            "copy " + table + " from stdin (format " + format + ")",
-                            new ByteArrayInputStream(expected));
-            assertThat(copyOut(source, out)).as(out).asString(ISO_8859_1).isEqualTo(new String(expected, ISO_8859_1));
+        String out = "copy (select * from " + table + " order by 1) to stdout";
+        String rows = new String(copyOut(reference, out), UTF_8);
+        for (String format : List.of(" (format text)", " (format csv)", " (format binary)")) {
+            Map<Connection, byte[]> inputs =
+                    Map.of(source, copyOut(reference, out + format), reference, copyOut(source, out + format));
+            for (Connection server : List.of(source, reference)) {
+                assertThat(execute(server, "delete from " + table)).isEqualTo("00000");
+                server.unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("copy " + table + " from stdin" + format, new ByteArrayInputStream(inputs.get(server)));
+                assertThat(copyOut(server, out)).as(format).asString(UTF_8).isEqualTo(rows);
+            }
         }
         run("update " + table + " set id = id where false");
     }

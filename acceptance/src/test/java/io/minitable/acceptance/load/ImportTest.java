@@ -37,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportTest {
     private static final AtomicInteger TABLES = new AtomicInteger();
@@ -79,6 +80,29 @@ class ImportTest {
         assertThat(run(file, options)).as("%s", output).isZero();
         assertThat(output.toString()).startsWith("Imported 2 rows");
         assertThat(cluster.query("SELECT * FROM " + table + " ORDER BY url")).isEqualTo(ROWS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"f.csv", "f.jsonl"})
+    void arraysAndJsonAreReadAsPostgresOrJsonSpellsThem(String name) throws IOException, SQLException {
+        cluster.execute("ALTER TABLE " + table + " ADD meta jsonb, ADD tags text[], ADD days date[], ADD lang char(2)");
+        String csv = """
+                url,meta,tags,days,lang
+                a,"{""b"":1,""a"":[]}","[""x y"", null, ""NULL""]",{31.01.2024},e
+                b,\"""12\""",{},[],""
+                """;
+        String json = """
+                {"url": "a", "meta": {"b":1,"a":[]}, "tags": ["x y", null, "NULL"], "days": ["31.01.2024"], "lang": "e"}
+                {"url": "b", "meta": "12", "tags": "{}", "days": [], "lang": ""}
+                """;
+        Path file = Files.writeString(folder.resolve(name), name.endsWith("csv") ? csv : json);
+
+        assertThat(run(file, "")).as("the order of days and months is unknown").isNotZero();
+        assertThat(run(file, "--date-order dmy")).as("%s", output).isZero();
+        assertThat(cluster.query("SELECT meta, tags, days, lang FROM " + table + " ORDER BY url"))
+                .containsExactly(
+                        List.of("{\"a\": [], \"b\": 1}", "{\"x y\",NULL,\"NULL\"}", "{2024-01-31}", "e "),
+                        List.of("\"12\"", "{}", "{}", "  "));
     }
 
     private static Arguments file(String description, String name, String text, String more) {

@@ -95,7 +95,9 @@ final class JsonRows implements RowSource {
         }
         return new Value(
                 token == JsonToken.VALUE_NULL ? null : parser.getText(),
-                token.isNumeric() ? Value.Kind.NUMBER : Value.Kind.TEXT);
+                token.isNumeric()
+                        ? Value.Kind.NUMBER
+                        : token == JsonToken.VALUE_STRING ? Value.Kind.JSON_STRING : Value.Kind.TEXT);
     }
 
     @Override

@@ -1,15 +1,19 @@
 package io.minitable.cli.load;
 
 import io.minitable.cli.load.FileOptions.DateOrder;
+import io.minitable.core.ArrayText;
 import io.minitable.core.MinitableException;
+import io.minitable.core.json.Json;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import java.sql.Types;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites a value from the way that the options say the file spells it to the way that a gateway reads it. */
 final class Spelling {
@@ -33,7 +37,8 @@ final class Spelling {
     /** The value for the column at a position, or nothing for NULL. */
     Optional<String> of(int position, Value value) {
         int type = target.types().get(position);
-        boolean canBeEmpty = type == Types.VARCHAR || type == Types.BINARY;
+        boolean isJsonString = type == Target.JSON && value.kind() == Value.Kind.JSON_STRING;
+        boolean canBeEmpty = type == Types.VARCHAR || type == Types.CHAR || type == Types.BINARY || isJsonString;
         String text = value.text();
         if (text == null || options.nulls.contains(text) || (!canBeEmpty && text.isBlank())) {
             return Optional.empty();
@@ -46,8 +51,36 @@ final class Spelling {
                     case Types.REAL, Types.DOUBLE, Types.NUMERIC -> isNumber ? text : number(position, text);
                     case Types.DATE, Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE ->
                         value.kind() == Value.Kind.INSTANT ? inSessionZone(position, text) : date(position, text);
+                    case Types.ARRAY -> array(position, text.strip());
+                    case Target.JSON -> isJsonString ? Json.quoted(text) : text;
                     default -> text;
                 });
+    }
+
+    /** An array is spelled as PostgreSQL or JSON does. Commas part its elements, so its numbers are always plain. */
+    private String array(int position, String text) {
+        List<@Nullable Object> elements;
+        try {
+            elements = text.startsWith("[")
+                    ? Json.of(text).elements().stream()
+                            .<@Nullable Object>map(Spelling::scalar)
+                            .toList()
+                    : ArrayText.parse(text, element -> element);
+        } catch (MinitableException malformed) {
+            throw bad(position, text, "is not an array of one dimension", "Write it as [\"a\", \"b\"] or as {a,b}.");
+        }
+        return ArrayText.format(elements, element -> switch (target.typeNames().get(position)) {
+            case "_int2", "_int4", "_int8" -> whole((String) element, false);
+            case "_date", "_timestamp", "_timestamptz" -> date(position, (String) element);
+            default -> (String) element;
+        });
+    }
+
+    private static @Nullable String scalar(Json element) {
+        if (!element.isScalar()) {
+            throw ArrayText.manyDimensions();
+        }
+        return element.unquoted(Json::text);
     }
 
     /** Data frames write the integers of a column that has gaps as 12.0. In text, three zeros might be a group of digits. */

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,25 +19,29 @@ import org.postgresql.PGConnection;
  * The table that rows go to.
  *
  * @param sqlName quoted
- * @param types from {@link java.sql.Types}
+ * @param types from {@link Types}, or {@link #JSON}
+ * @param typeNames as in {@code pg_type}
  * @param zone that of the session
  */
-record Target(String sqlName, List<String> columns, List<Integer> types, ZoneId zone) {
+record Target(String sqlName, List<String> columns, List<Integer> types, List<String> typeNames, ZoneId zone) {
     static final int UNKNOWN = -1;
+    static final int JSON = Types.JAVA_OBJECT;
 
     static Target describe(Connection connection, String table) throws SQLException {
         String sqlName = connection.unwrap(PGConnection.class).escapeIdentifier(table);
         List<String> columns = new ArrayList<>();
         List<Integer> types = new ArrayList<>();
+        List<String> typeNames = new ArrayList<>();
         try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM " + sqlName)) {
             ResultSetMetaData metadata = statement.getMetaData();
             for (int column = 1; column <= metadata.getColumnCount(); column++) {
                 columns.add(metadata.getColumnLabel(column));
-                types.add(metadata.getColumnType(column));
+                typeNames.add(metadata.getColumnTypeName(column));
+                types.add(typeNames.getLast().equals("jsonb") ? JSON : metadata.getColumnType(column));
             }
         }
         String zone = requireNonNull(connection.unwrap(PGConnection.class).getParameterStatus("TimeZone"));
-        return new Target(sqlName, columns, types, TimeZones.parse(zone));
+        return new Target(sqlName, columns, types, typeNames, TimeZones.parse(zone));
     }
 
     /** The column that a file means by a name: that with exactly the name, or the only one like "Page Size" to page_size. */

@@ -2,16 +2,20 @@ package io.minitable.engine.function;
 
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.core.ArrayText;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.Json.Flavor;
+import io.minitable.core.json.Json;
+import io.minitable.core.json.Json.Flavor;
+import io.minitable.core.json.JsonbWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBColumnType;
@@ -59,7 +63,14 @@ public enum JavaFunction {
     JSONB_HAS(given -> Boolean.toString(Jsonb.has(Json.checked(given[0]), given[1]))),
     JSONB_CONTAINS(given -> Boolean.toString(Jsonb.contains(Json.checked(given[0]), Json.of(given[1])))),
     JSONB_JOINED(given -> Jsonb.joined(Json.of(given[0]), Json.of(given[1]))),
-    JSONB_WITHOUT(given -> Jsonb.without(Json.of(given[0]), given[1])),
+    JSONB_WITHOUT(given -> Jsonb.without(
+            Json.of(given[0]),
+            Json.parseStrings(given[1]).stream().filter(Objects::nonNull).toList())),
+    JSONB_WITHOUT_ELEMENT(given -> Jsonb.withoutElement(Json.of(given[0]), Integer.parseInt(given[1]))),
+    JSONB_EDITED(JsonbEdit::apply),
+    /** The elements of an array's text, such as <code>{a,NULL}</code>, as a JSON array of strings. */
+    ARRAY_ELEMENTS(given ->
+            Json.strings(ArrayText.parse(given[0], element -> element).stream().map(element -> (String) element))),
     JSONB_WITHOUT_NULLS(given -> JsonbWriter.withoutNulls(Json.of(given[0]))),
     JSONB_PRETTY(given -> JsonbWriter.pretty(Json.of(given[0])));
 

@@ -1,30 +1,19 @@
 package io.minitable.engine.function;
 
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.Json.Kind;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.Comparator;
+import io.minitable.core.json.Json;
+import io.minitable.core.json.Json.Kind;
+import io.minitable.core.json.JsonbWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** What {@code jsonb} does beyond {@code json}: the order of its keys, and the operators on it. */
+/** What {@code jsonb} does beyond {@code json}: the operators on it. */
 final class Jsonb {
-    /** Shorter keys first, in UTF-8. */
-    private static final Comparator<String> KEY_ORDER = Comparator.comparing(
-            key -> key.getBytes(StandardCharsets.UTF_8),
-            Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned));
 
     private Jsonb() {}
-
-    /** In their order, with the last of equal keys. */
-    static Map<String, Json> members(Json object) {
-        Map<String, Json> members = new TreeMap<>(KEY_ORDER);
-        object.members().forEach(member -> members.put(member.key(), member.value()));
-        return members;
-    }
 
     /** {@code ?}. A string counts as a key of the array that holds it, and of itself. */
     static boolean has(Json value, String key) {
@@ -49,7 +38,7 @@ final class Jsonb {
             return whole.kind() == part.kind()
                     && switch (whole.kind()) {
                         case OBJECT ->
-                            members(part).entrySet().stream()
+                            part.sortedMembers().entrySet().stream()
                                     .allMatch(wanted -> holdsMember(whole, wanted.getKey(), wanted.getValue()));
                         case ARRAY -> holdsElements(whole.elements(), part.elements());
                         default -> SortKeys.of(whole).equals(SortKeys.of(part));
@@ -77,8 +66,8 @@ final class Jsonb {
     /** {@code ||}. */
     static String joined(Json left, Json right) {
         if (left.kind() == Kind.OBJECT && right.kind() == Kind.OBJECT) {
-            Map<String, Json> members = members(left);
-            members.putAll(members(right));
+            Map<String, Json> members = left.sortedMembers();
+            members.putAll(right.sortedMembers());
             return JsonbWriter.object(members);
         }
         List<Json> elements = Stream.of(left, right)
@@ -87,17 +76,27 @@ final class Jsonb {
         return JsonbWriter.array(elements);
     }
 
-    /** {@code -}. */
-    static String without(Json value, String key) {
+    /** {@code -}, of keys or of the strings in an array. */
+    static String without(Json value, List<String> keys) {
         if (value.kind() == Kind.OBJECT) {
-            Map<String, Json> members = members(value);
-            members.remove(key);
+            Map<String, Json> members = value.sortedMembers();
+            keys.forEach(members::remove);
             return JsonbWriter.object(members);
         }
+        Set<String> unwanted = Set.copyOf(keys);
         List<Json> kept = value.elements().stream()
-                .filter(element -> !isString(element, key))
+                .filter(element -> element.kind() != Kind.STRING || !unwanted.contains(element.string()))
                 .toList();
         return JsonbWriter.array(kept);
+    }
+
+    /** {@code -}, of an index. */
+    static String withoutElement(Json array, int index) {
+        List<Json> elements = new ArrayList<>(array.elements());
+        if (index >= -elements.size() && index < elements.size()) {
+            elements.remove(Math.floorMod(index, elements.size()));
+        }
+        return JsonbWriter.array(elements);
     }
 
     private static List<Json> asElements(Json value) {

@@ -1,6 +1,7 @@
 package io.minitable.engine.function;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import io.minitable.core.Numerics;
 import io.minitable.core.SqlState;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -72,7 +73,7 @@ final class Logarithms {
     /** A result whose first digit is near this place. */
     private static BigDecimal rounded(int place, int leastScale, Function<MathContext, BigDecimal> result) {
         if (place > MAX_DIGITS) {
-            throw Recipes.tooManyDigits();
+            throw Numerics.tooManyDigits();
         } else if (place < -MAX_DIGITS - 1) {
             return BigDecimal.valueOf(0, MAX_DIGITS);
         }

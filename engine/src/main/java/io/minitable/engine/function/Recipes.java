@@ -1,6 +1,6 @@
 package io.minitable.engine.function;
 
-import io.minitable.core.MinitableException;
+import io.minitable.core.Numerics;
 import io.minitable.core.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -16,7 +16,6 @@ public final class Recipes {
     public static final char SEPARATOR = ';';
 
     private static final int MAX_WORDS = 4_000;
-    private static final int MAX_DIGITS = 1_000;
 
     private final Deque<BigDecimal> stack = new ArrayDeque<>();
 
@@ -30,34 +29,10 @@ public final class Recipes {
             }
             int separator = recipe.indexOf(SEPARATOR, start);
             int end = separator < 0 ? recipe.length() : separator;
-            machine.stack.push(bounded(machine.apply(recipe.substring(start, end))));
+            machine.stack.push(Numerics.bounded(machine.apply(recipe.substring(start, end))));
             start = end + 1;
         }
         return machine.stack.pop();
-    }
-
-    /** A numeric has no negative scale. */
-    static BigDecimal bounded(BigDecimal value) {
-        if (value.scale() > MAX_DIGITS || (long) value.precision() - value.scale() > MAX_DIGITS) {
-            throw tooManyDigits();
-        }
-        return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
-    }
-
-    static BigDecimal number(String text) {
-        if (text.length() > 2 * MAX_DIGITS) {
-            throw tooManyDigits();
-        }
-        try {
-            return new BigDecimal(text.trim());
-        } catch (NumberFormatException malformed) {
-            throw SqlState.INVALID_TEXT_REPRESENTATION.error("invalid input syntax for type numeric: \"" + text + "\"");
-        }
-    }
-
-    static MinitableException tooManyDigits() {
-        return SqlState.NUMERIC_OUT_OF_RANGE.error(
-                "a numeric has more than " + MAX_DIGITS + " digits on one side of its point");
     }
 
     private BigDecimal apply(String word) {
@@ -78,7 +53,7 @@ public final class Recipes {
             case "least" -> extreme(BigDecimal::min);
             case "greatest" -> extreme(BigDecimal::max);
             case "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop" -> spread(word);
-            default -> number(word);
+            default -> Numerics.parse(word);
         };
     }
 

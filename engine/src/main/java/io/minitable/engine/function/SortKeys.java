@@ -1,5 +1,6 @@
 package io.minitable.engine.function;
 
+import io.minitable.core.json.Json;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -47,7 +48,7 @@ final class SortKeys {
                 "4" + counted(value.elements().stream().map(SortKeys::nested).toList());
             case OBJECT ->
                 "5"
-                        + counted(Jsonb.members(value).entrySet().stream()
+                        + counted(value.sortedMembers().entrySet().stream()
                                 .map(member -> ofString(member.getKey()) + nested(member.getValue()))
                                 .toList());
         };

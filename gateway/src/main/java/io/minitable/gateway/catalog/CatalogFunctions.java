@@ -17,10 +17,10 @@ final class CatalogFunctions {
     private static final String OBJECT = " FROM pg_catalog.minitable_objects o WHERE o.oid = $1::oid AND o.part = ";
     private static final String NO_TEXT = "NULL::text";
     private static final String FORMAT_TYPE = """
-      (SELECT t.typsqlname FROM pg_catalog.pg_type t WHERE t.oid = $1) || CASE
-        WHEN $2 IS NULL OR $2 < 4 THEN ''
-        WHEN $1 = 1700 THEN '(' || (($2 - 4) / 65536)::text || ',' || (($2 - 4) % 65536)::text || ')'
-        ELSE '(' || ($2 - 4)::text || ')' END""";
+      (SELECT CASE WHEN $2 IS NULL OR $2 < 4 THEN t.typsqlname ELSE rtrim(t.typsqlname, '[]') || '(' || CASE
+        WHEN $1 IN (1700, 1231) THEN (($2 - 4) / 65536)::text || ',' || (($2 - 4) % 65536)::text
+        ELSE ($2 - 4)::text END || CASE WHEN t.typsqlname LIKE '%]' THEN ')[]' ELSE ')' END END
+       FROM pg_catalog.pg_type t WHERE t.oid = $1)""";
 
     private static final Map<String, List<Routine>> BY_NAME = new HashMap<>();
 

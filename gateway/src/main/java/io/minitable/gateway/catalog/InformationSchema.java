@@ -125,7 +125,7 @@ final class InformationSchema {
                 column.defaultSql(),
                 yesOrNo(!column.notNull()),
                 type.isArray() ? "ARRAY" : type.sqlName(),
-                type == PgType.VARCHAR && stored.precision() > 0 ? stored.precision() : null,
+                (type == PgType.VARCHAR || type == PgType.BPCHAR) && stored.precision() > 0 ? stored.precision() : null,
                 number.get(0),
                 number.get(1),
                 number.get(2),

@@ -47,7 +47,7 @@ public final class BlockRows {
                     IntegerColumn numbers = (IntegerColumn) column;
                     yield (batch, position, row) -> batch.addLong(position, numbers.get(row));
                 }
-                case TEXT, VARCHAR, BYTEA -> {
+                case TEXT, VARCHAR, CHAR, JSONB, ARRAY, BYTEA -> {
                     BytesColumn.Reader cells = ((BytesColumn) column).reader();
                     yield (batch, position, row) -> {
                         cells.seek(row);

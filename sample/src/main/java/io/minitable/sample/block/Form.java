@@ -21,7 +21,7 @@ public enum Form {
             case NUMERIC -> type.precision() <= MAX_LONG_DIGITS ? INTEGER : BYTES;
             case REAL -> REAL;
             case DOUBLE -> DOUBLE;
-            case TEXT, VARCHAR, BYTEA, UUID -> BYTES;
+            case TEXT, VARCHAR, CHAR, JSONB, ARRAY, BYTEA, UUID -> BYTES;
         };
     }
 }

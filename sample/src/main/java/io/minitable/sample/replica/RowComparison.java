@@ -42,6 +42,8 @@ final class RowComparison {
     }
 
     private Object[] values(StoredRow row) {
-        return schema.decode(Key.from(row.getKey()), row.getValue()).toArray();
+        return schema.decode(Key.from(row.getKey()), row.getValue()).stream()
+                .map(value -> value instanceof List<?> elements ? elements.toArray() : value)
+                .toArray();
     }
 }

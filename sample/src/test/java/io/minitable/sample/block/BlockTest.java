@@ -34,9 +34,15 @@ class BlockTest {
 
     private static final List<ColumnType> TYPES = Stream.concat(
                     Stream.of(ColumnType.Kind.values())
-                            .filter(kind -> kind != ColumnType.Kind.NUMERIC)
+                            .filter(kind -> !List.of(
+                                            ColumnType.Kind.NUMERIC, ColumnType.Kind.CHAR, ColumnType.Kind.ARRAY)
+                                    .contains(kind))
                             .map(ColumnType::of),
-                    Stream.of(ColumnType.numeric(18, 2), ColumnType.numeric(38, 2)))
+                    Stream.of(
+                            ColumnType.numeric(18, 2),
+                            ColumnType.numeric(38, 2),
+                            new ColumnType(ColumnType.Kind.CHAR, 24, 0),
+                            ColumnType.DATE.array()))
             .toList();
 
     private static Object value(ColumnType type, Random random, int bits) {
@@ -57,6 +63,9 @@ class BlockTest {
             case TIMESTAMPTZ -> Micros.toInstant(number >> 8);
             case BYTEA -> BigInteger.valueOf(number).toByteArray();
             case UUID -> new UUID(number, ~number);
+            case CHAR -> "%-24d".formatted(number);
+            case JSONB -> "[" + number + "]";
+            case ARRAY -> Arrays.asList(value(type.element(), random, bits), null);
         };
     }
 

@@ -128,6 +128,7 @@ final class RandomTable {
             case TEXT, VARCHAR -> number == 0 ? "" : (number % 3 == 0 ? "é" : "a long prefix ") + number % 500;
             case BYTEA -> BigInteger.valueOf(number % 400).toByteArray();
             case UUID -> new UUID(number % 50 << 58, -number % 3);
+            case CHAR, JSONB, ARRAY -> throw new IllegalArgumentException("only derived columns read " + type);
         };
     }
 }

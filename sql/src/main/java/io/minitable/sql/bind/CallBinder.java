@@ -172,6 +172,11 @@ final class CallBinder {
         String name = call.name().name();
         if (JsonFunctions.isAggregate(name, arguments)) {
             return JsonFunctions.aggregated(typing, name, call.distinct(), arguments, fold);
+        } else if (name.matches("min|max") && Typing.kinds(arguments).equals(List.of(PgType.BPCHAR))) {
+            // The values are compared without their padding, which the result gets back.
+            Scalar width =
+                    fold.apply("max", List.of(typing.call("length", TextFunctions.withPadding(arguments.getFirst()))));
+            return typing.convert(typing.call("rpad", fold.apply(name, arguments), width), PgType.BPCHAR);
         }
         return !call.distinct() && IntervalAggregates.covers(name, arguments)
                 ? IntervalAggregates.fromNumbers(name, arguments, fold)

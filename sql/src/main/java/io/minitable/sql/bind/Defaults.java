@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import com.google.common.base.CharMatcher;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -76,7 +77,8 @@ public final class Defaults {
             return value == null ? NONE : value.toString();
         }
         PgType type = PgType.of(column.type());
-        String text = TextValues.format(type, value, ZoneOffset.UTC);
+        String written = TextValues.format(type, value, ZoneOffset.UTC);
+        String text = type == PgType.BPCHAR ? CharMatcher.is(' ').trimTrailingFrom(written) : written;
         // A cast to "character" would keep only one.
         return value instanceof Number && text.matches("[0-9.]+")
                 ? text

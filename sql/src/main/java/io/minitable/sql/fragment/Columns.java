@@ -2,6 +2,8 @@ package io.minitable.sql.fragment;
 
 import io.minitable.core.TableSchema;
 import io.minitable.engine.RowLayout;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 
@@ -25,6 +27,13 @@ public final class Columns {
     /** The table's column at a position of its schema, which is the variable's id. */
     public static Variable stored(int position, SqlType type) {
         return of(position, type);
+    }
+
+    /** The value of the table's column at a position. Servers hold an array as text, and read it like any other expression. */
+    public static Scalar read(int position, SqlType type) {
+        return type.kind().isArray()
+                ? PlanFunction.ARRAY_OF_CELL.call(type, stored(position, SqlType.TEXT))
+                : stored(position, type);
     }
 
     public static boolean isStored(Variable variable) {

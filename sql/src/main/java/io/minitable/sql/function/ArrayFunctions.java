@@ -45,6 +45,24 @@ public final class ArrayFunctions {
         return "list_aggr(" + list + " || [''], 'string_agg', " + separator + ")[:-1 - length(" + separator + ")]";
     }
 
+    /** The list for a JSON array of strings, each of which is the {@code item} in the second template. */
+    static String ofStrings(String json, String element) {
+        return "list_transform(json_extract_string(" + json + ", '$[*]'), lambda item: " + element + ")";
+    }
+
+    /** Reads what {@link io.minitable.core.ArrayCells} writes. */
+    static String ofCell(Invocation call) {
+        SqlType element = call.type().element();
+        return call.fill(ofStrings(
+                "{0}",
+                switch (element.kind()) {
+                    case BYTEA -> "unhex(item)";
+                    case DATE -> "DATE '1970-01-01' + CAST(item AS INTEGER)";
+                    case TIMESTAMP, TIMESTAMPTZ -> "make_timestamp(CAST(item AS BIGINT))";
+                    default -> Literals.cast("item", element);
+                }));
+    }
+
     static void register(Registry registry) {
         registry.defineLenient("array(element...) $0[]", call -> "[" + call.join(", ") + "]");
         registry.define(
@@ -86,7 +104,9 @@ public final class ArrayFunctions {
                 call -> call.fill("CASE WHEN {0} IS NOT NULL OR {1} IS NOT NULL THEN list_concat({0}, {1}) END"));
         registry.alias("||(array, element) $0", "array_append");
         registry.alias("||(element, array) $1", "array_prepend");
-        registry.define("@>(array, array) bool", "(list_has_all({0}, {1}) AND list_count({1}) = len({1}))");
+        registry.define(
+                "@>(array, array) bool",
+                "CASE WHEN {0} IS NOT NULL THEN list_has_all({0}, {1}) AND list_count({1}) = len({1}) END");
         registry.expand("<@(array, array) bool", (typing, arguments) -> typing.call("@>", arguments.reversed()));
         registry.define("array_reverse(array) $0", "list_reverse({0})");
         registry.define("array_sort(array) $0", "list_sort({0}, 'ASC', 'NULLS LAST')");

@@ -158,7 +158,14 @@ public final class Casts {
                 "CASE WHEN " + JavaFunction.JSON_VALID.sql("{0}") + " = 'true' THEN {0} ELSE " + invalid("22P02", to)
                         + " END";
             case JSONB -> JavaFunction.JSONB_AT.sql("{0}");
-            default -> throw unsupported(SqlType.TEXT, to);
+            default -> {
+                if (!to.kind().isArray() || to.kind().isVector()) {
+                    throw unsupported(SqlType.TEXT, to);
+                }
+                yield ArrayFunctions.ofStrings(
+                        JavaFunction.ARRAY_ELEMENTS.sql("{0}"),
+                        sql("item", SqlType.TEXT, to.element()).replace("{", "{{"));
+            }
         };
     }
 

@@ -65,7 +65,7 @@ public final class Folding {
         Object value = requireNonNull(constant.value());
         PgType from = constant.type().kind();
         Object result;
-        if (type.is(PgType.JSONB) || type.is(PgType.JSON)) {
+        if (type.is(PgType.JSON) || (from == PgType.JSONB && Coercions.isJsonScalar(type.kind()))) {
             result = null;
         } else if (Coercions.isString(type.kind())) {
             result = text(value, from, type.kind(), zone);

@@ -69,7 +69,7 @@ public final class JsonOperators {
                         call, Literals.cast(JavaFunction.JSONB_CONTAINS.sql("{0}", "{1}"), SqlType.BOOLEAN)));
         registry.expand("<@(jsonb, jsonb) bool", (typing, arguments) -> typing.call("@>", arguments.reversed()));
         registry.define("||(jsonb, jsonb) jsonb", JavaFunction.JSONB_JOINED.sql("{0}", "{1}"));
-        registry.define("-(jsonb, text) jsonb", JavaFunction.JSONB_WITHOUT.sql("{0}", "{1}"));
+        edits(registry);
         registry.define("jsonb_strip_nulls(jsonb) jsonb", JavaFunction.JSONB_WITHOUT_NULLS.sql("{0}"));
         registry.define("jsonb_pretty(jsonb) text", JavaFunction.JSONB_PRETTY.sql("{0}"));
         registry.define(
@@ -77,6 +77,23 @@ public final class JsonOperators {
                 "CASE WHEN " + JavaFunction.JSON_TYPE.sql("{0}") + " NOT IN ({1}, 'null') THEN "
                         + Template.error("22023", "cannot cast a jsonb value of another type")
                         + " ELSE nullif({0}, 'null') END");
+    }
+
+    private static void edits(Registry registry) {
+        String texts = "CAST(to_json({1}) AS VARCHAR)";
+        registry.define(
+                "-(jsonb, text) jsonb",
+                JavaFunction.JSONB_WITHOUT.sql("{0}", "'[' || " + JavaFunction.JSON_STRING.sql("{1}") + " || ']'"));
+        registry.define("-(jsonb, _text) jsonb", JavaFunction.JSONB_WITHOUT.sql("{0}", texts));
+        registry.define("-(jsonb, int4) jsonb", JavaFunction.JSONB_WITHOUT_ELEMENT.sql("{0}", "CAST({1} AS VARCHAR)"));
+        registry.define("#-(jsonb, _text) jsonb", JavaFunction.JSONB_EDITED.sql("{0}", texts, "'null'", "'DELETE'"));
+        String edit = JavaFunction.JSONB_EDITED.sql(
+                "{0}", texts, "{2}", "CASE {3} WHEN true THEN '%s' WHEN false THEN '%s' END");
+        registry.define("jsonb_set(jsonb, _text, jsonb, bool) jsonb", edit.formatted("REPLACE_OR_ADD", "REPLACE"));
+        registry.alias("jsonb_set(jsonb, _text, jsonb) jsonb", "jsonb_set", Constant.TRUE);
+        registry.define(
+                "jsonb_insert(jsonb, _text, jsonb, bool) jsonb", edit.formatted("INSERT_AFTER", "INSERT_BEFORE"));
+        registry.alias("jsonb_insert(jsonb, _text, jsonb) jsonb", "jsonb_insert", new Constant(false, SqlType.BOOLEAN));
     }
 
     /** A template for the list of texts that a function gives. */

@@ -67,6 +67,8 @@ public enum PlanFunction {
     /** For a number and a constant: {@code ValueCounts.code((double) number) >> constant}. */
     VALUE_BUCKET(call -> "(" + Template.fill(PlanFunction.DOUBLE_CODE, call.fill("CAST({0} AS DOUBLE)")) + " >> "
             + call.sql().getLast() + ")"),
+    /** The array in a stored cell, which servers hold as text. */
+    ARRAY_OF_CELL(ArrayFunctions::ofCell),
     /** A text that is equal and sorts as a {@code jsonb} does. */
     JSONB_KEY(JavaFunction.JSONB_KEY.sql("{0}")),
     /** The {@linkplain Recipes recipe} of an exact number. */

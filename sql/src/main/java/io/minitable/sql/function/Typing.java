@@ -223,7 +223,7 @@ public final class Typing {
         } else if (from.isObjectName() && Coercions.isString(type.kind())) {
             return convert(session.callRoutine(from.catalogName() + "out", value), type);
         }
-        if (from == PgType.UNKNOWN && (type.is(PgType.JSON) || type.is(PgType.JSONB))) {
+        if (from == PgType.UNKNOWN && type.is(PgType.JSON)) {
             return new Scalar.Cast(resolved(value), type);
         }
         Optional<Constant> folded = value instanceof Constant constant

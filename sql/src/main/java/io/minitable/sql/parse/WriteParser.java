@@ -87,6 +87,11 @@ final class WriteParser {
 
     private List<Assignment> assignment() {
         List<String> columns = tokens.at("(") ? tokens.optionalColumnList() : List.of(tokens.identifier());
+        if (tokens.at("[")) {
+            throw Errors.unsupported(
+                    "assigning to a part of a value",
+                    "Assign all of it, as made by jsonb_set, array_replace or slices.");
+        }
         tokens.expect("=");
         Expression value = queries.expressions().expression();
         List<Expression> values = value instanceof Expression.Row row ? row.fields() : List.of(value);

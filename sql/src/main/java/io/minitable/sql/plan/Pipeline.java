@@ -191,7 +191,7 @@ record Pipeline(
         Map<Variable, Scalar> numbered = new HashMap<>();
         for (Variable column : scan.columns()) {
             boolean isLast = numbered.size() == table.schema().columns().size();
-            numbered.put(column, isLast ? Columns.COMMIT_TIMESTAMP : Columns.stored(numbered.size(), column.type()));
+            numbered.put(column, isLast ? Columns.COMMIT_TIMESTAMP : Columns.read(numbered.size(), column.type()));
         }
         steps.stream()
                 .flatMap(step -> step.columns().stream())

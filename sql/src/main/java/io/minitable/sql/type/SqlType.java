@@ -38,7 +38,9 @@ public record SqlType(PgType kind, int precision, int scale) {
 
     public static SqlType of(ColumnType type) {
         PgType kind = PgType.of(type);
-        return kind == PgType.NUMERIC ? new SqlType(kind, type.precision(), type.scale()) : of(kind);
+        return kind == PgType.NUMERIC || kind == PgType.NUMERIC_ARRAY
+                ? new SqlType(kind, type.precision(), type.scale())
+                : of(kind);
     }
 
     /** A fixed numeric. More whole digits than fit are an error when a value has them, not before. */

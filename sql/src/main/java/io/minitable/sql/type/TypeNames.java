@@ -51,9 +51,14 @@ public final class TypeNames {
     /** The type of a column in {@code CREATE TABLE}. */
     public static ColumnType columnType(TypeName name) {
         SqlType type = resolve(name);
+        if (type.kind().isArray() && !type.kind().isVector()) {
+            return columnType(new TypeName(type.kind().element().catalogName(), name.modifiers(), false))
+                    .array();
+        }
         int modifier = name.modifiers().isEmpty() ? -1 : name.modifiers().getFirst();
         return switch (type.kind()) {
             case NUMERIC -> ColumnType.numeric(modifier, type.scale());
+            case BPCHAR -> new ColumnType(ColumnType.Kind.CHAR, modifier, 0);
             case VARCHAR -> ColumnType.varchar(Math.max(modifier, 0));
             default ->
                 Stream.of(ColumnType.Kind.values())
@@ -63,8 +68,8 @@ public final class TypeNames {
                         .findFirst()
                         .orElseThrow(() -> Errors.unsupported(
                                 "a column of type " + type + (modifier < 0 ? "" : " (" + modifier + ")"),
-                                "Use text, varchar, smallint, integer, bigint, real, double precision, numeric(p,s), boolean, date,"
-                                        + " timestamp, timestamptz, bytea or uuid."));
+                                "Use text, varchar, char(n), smallint, integer, bigint, real, double precision, numeric(p,s), boolean, date,"
+                                        + " timestamp, timestamptz, bytea, uuid, jsonb, or an array."));
         };
     }
 }

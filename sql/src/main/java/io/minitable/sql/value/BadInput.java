@@ -1,11 +1,12 @@
 package io.minitable.sql.value;
 
+import static io.minitable.core.MinitableException.quote;
+
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 
 /** The errors of input functions, which quote only the start of a long value. */
 final class BadInput {
-    private static final int QUOTED_CHARACTERS = 200;
 
     private BadInput() {}
 
@@ -28,10 +29,5 @@ final class BadInput {
 
     static MinitableException notFinite(String typeName) {
         return SqlState.FEATURE_NOT_SUPPORTED.error("values of type " + typeName + " must be finite");
-    }
-
-    static String quote(String text) {
-        boolean fits = text.length() <= QUOTED_CHARACTERS;
-        return '"' + (fits ? text : text.substring(0, QUOTED_CHARACTERS) + "...") + '"';
     }
 }

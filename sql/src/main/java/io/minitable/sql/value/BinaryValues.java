@@ -2,9 +2,11 @@ package io.minitable.sql.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.core.ArrayText;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.core.json.JsonbWriter;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
@@ -116,7 +118,7 @@ public final class BinaryValues {
                 if (in.get() != JSONB_VERSION.charAt(0)) {
                     throw malformed("unsupported version of binary jsonb");
                 }
-                yield Utf8.decode(rest(in));
+                yield JsonbWriter.normalize(Utf8.decode(rest(in)));
             }
             case BOOL -> in.get() != 0;
             case BYTEA -> rest(in);
@@ -137,7 +139,7 @@ public final class BinaryValues {
                 yield new Interval(in.getInt(), days, micros);
             }
             case UUID -> new UUID(in.getLong(), in.getLong());
-            default -> readArray(type.element(), in);
+            default -> readArray(type, in);
         };
     }
 
@@ -147,7 +149,8 @@ public final class BinaryValues {
         return local;
     }
 
-    private static List<@Nullable Object> readArray(PgType element, ByteBuffer in) {
+    private static List<@Nullable Object> readArray(PgType type, ByteBuffer in) {
+        PgType element = type.element();
         int dimensions = in.getInt();
         int unusedHasNulls = in.getInt();
         if (dimensions < 0 || in.getInt() != element.oid()) {
@@ -159,7 +162,9 @@ public final class BinaryValues {
         List<@Nullable Object> elements = new ArrayList<>();
         if (dimensions == 1) {
             int count = in.getInt();
-            int unusedLowerBound = in.getInt();
+            if (in.getInt() != (type.isVector() ? 0 : 1) && count > 0) {
+                throw ArrayText.explicitBounds();
+            }
             for (int i = 0; i < count; i++) {
                 int length = in.getInt();
                 elements.add(length == -1 ? null : decode(element, take(in, length)));

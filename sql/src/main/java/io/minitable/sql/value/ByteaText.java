@@ -2,6 +2,7 @@ package io.minitable.sql.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -26,7 +27,7 @@ final class ByteaText {
         try {
             return HexFormat.of().parseHex(SPACE.matcher(text.substring(2)).replaceAll(""));
         } catch (IllegalArgumentException notHex) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error("invalid hexadecimal data: " + BadInput.quote(text));
+            throw SqlState.INVALID_PARAMETER_VALUE.error("invalid hexadecimal data: " + MinitableException.quote(text));
         }
     }
 

@@ -134,12 +134,15 @@ public enum PgType {
             case TIMESTAMPTZ -> TIMESTAMPTZ;
             case BYTEA -> BYTEA;
             case UUID -> UUID;
+            case CHAR -> BPCHAR;
+            case JSONB -> JSONB;
+            case ARRAY -> of(type.element()).array();
         };
     }
 
     /** The type modifier of a column, as {@code pg_attribute} gives it; -1 for none. */
     public static int modifier(ColumnType type) {
-        if (type.kind() == ColumnType.Kind.NUMERIC) {
+        if (type.kind() == ColumnType.Kind.NUMERIC || type.elementKind() == ColumnType.Kind.NUMERIC) {
             return numericModifier(type.precision(), type.scale());
         }
         return type.precision() == 0 ? -1 : type.precision() + Integer.BYTES;

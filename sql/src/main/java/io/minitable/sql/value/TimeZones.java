@@ -73,7 +73,8 @@ public final class TimeZones {
     }
 
     private static MinitableException unknown(String name) {
-        return SqlState.INVALID_PARAMETER_VALUE.error("time zone " + BadInput.quote(name) + " not recognized");
+        return SqlState.INVALID_PARAMETER_VALUE.error(
+                "time zone " + MinitableException.quote(name) + " not recognized");
     }
 
     private static Map<String, Integer> abbreviations(String pairs) {

@@ -1,4 +1,4 @@
-package io.minitable.engine.function;
+package io.minitable.core.json;
 
 import static java.util.stream.Collectors.joining;
 
@@ -7,24 +7,31 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.google.common.primitives.Ints;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Numerics;
 import io.minitable.core.SqlState;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One valid JSON value as it was written, without the spaces around it. It is parsed only one level at a time. */
-record Json(String text) {
+public record Json(String text) {
 
-    enum Kind {
+    public enum Kind {
         NULL,
         STRING,
         NUMBER,
@@ -32,19 +39,25 @@ record Json(String text) {
         ARRAY,
         OBJECT;
 
-        String sqlName() {
+        public String sqlName() {
             return name().toLowerCase(Locale.ROOT);
         }
     }
 
-    enum Flavor {
+    public enum Flavor {
         JSON,
         JSONB
     }
 
     /** An element of an array has the empty key. */
-    record Member(String key, Json value) {}
+    public record Member(String key, Json value) {}
 
+    /** Shorter keys first, in UTF-8. */
+    private static final Comparator<String> KEY_ORDER = Comparator.comparing(
+            key -> key.getBytes(StandardCharsets.UTF_8),
+            Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned));
+
+    private static final Pattern INTEGER = Pattern.compile("\\s*[-+]?\\d{1,20}");
     private static final int MAX_DEPTH = 100;
     private static final int MAX_MEMBERS = 100_000;
     private static final JsonFactory PARSERS = JsonFactory.builder()
@@ -58,16 +71,16 @@ record Json(String text) {
     }
 
     /** It does not check the text. */
-    static Json of(String text) {
+    public static Json of(String text) {
         return new Json(text.trim());
     }
 
-    static Json checked(String text) {
+    public static Json checked(String text) {
         parts(text, _ -> false);
         return of(text);
     }
 
-    static boolean isValid(String text) {
+    public static boolean isValid(String text) {
         try {
             checked(text);
             return true;
@@ -83,7 +96,7 @@ record Json(String text) {
      * Checks a document, and follows a path into it. A step is {@code k} and a key, {@code i} and an index, which counts
      * from the end if it is negative, or {@code e} and a text that may be either.
      */
-    static @Nullable Json follow(Flavor flavor, String document, List<String> steps) {
+    public static @Nullable Json follow(Flavor flavor, String document, List<String> steps) {
         // The first step checks the document as it reads it.
         Json found = steps.isEmpty() ? checked(document) : of(document);
         for (int step = 0; step < steps.size() && found != null; step++) {
@@ -102,20 +115,26 @@ record Json(String text) {
         List<Member> parts = parts(text, _ -> true);
         List<Member> elements =
                 kind() != Kind.ARRAY && flavor == Flavor.JSONB && sort == 'i' ? List.of(new Member("", this)) : parts;
-        Integer index = sort == 'k' ? null : Ints.tryParse(name.stripLeading().replaceFirst("^\\+", ""));
+        Integer index = sort == 'k' ? null : index(name);
         return index == null || index >= elements.size() || index < -elements.size()
                 ? null
                 : elements.get(Math.floorMod(index, elements.size())).value;
     }
 
+    /** The number that a step of a path spells, if it spells an integer. */
+    public static @Nullable Integer index(String step) {
+        BigInteger number = INTEGER.matcher(step).matches() ? new BigInteger(step.strip()) : null;
+        return number == null || number.bitLength() >= Integer.SIZE ? null : number.intValue();
+    }
+
     /** An object's value for a key. Of equal keys the last counts. */
     @Nullable
-    Json member(String key) {
+    public Json member(String key) {
         List<Member> named = parts(text, key::equals);
         return named.isEmpty() ? null : named.getLast().value;
     }
 
-    Kind kind() {
+    public Kind kind() {
         return switch (text.isEmpty() ? ' ' : text.charAt(0)) {
             case '{' -> Kind.OBJECT;
             case '[' -> Kind.ARRAY;
@@ -126,18 +145,25 @@ record Json(String text) {
         };
     }
 
-    boolean isScalar() {
+    public boolean isScalar() {
         return kind() != Kind.ARRAY && kind() != Kind.OBJECT;
     }
 
-    List<Json> elements() {
+    public List<Json> elements() {
         require(Kind.ARRAY);
         return parts(text, _ -> true).stream().map(Member::value).toList();
     }
 
-    List<Member> members() {
+    public List<Member> members() {
         require(Kind.OBJECT);
         return parts(text, _ -> true);
+    }
+
+    /** In the order of a {@code jsonb}, with the last of equal keys. The caller may change the map. */
+    public Map<String, Json> sortedMembers() {
+        Map<String, Json> members = new TreeMap<>(KEY_ORDER);
+        members().forEach(member -> members.put(member.key(), member.value()));
+        return members;
     }
 
     private void require(Kind needed) {
@@ -147,11 +173,11 @@ record Json(String text) {
         }
     }
 
-    BigDecimal number() {
-        return Recipes.bounded(Recipes.number(text));
+    public BigDecimal number() {
+        return Numerics.bounded(Numerics.parse(text));
     }
 
-    String string() {
+    public String string() {
         return text.indexOf('\\') < 0
                 ? text.substring(1, text.length() - 1)
                 : storable(read(text, JsonParser::nextTextValue));
@@ -159,12 +185,24 @@ record Json(String text) {
 
     /** The value as SQL's text: a string without its quotes, and null as NULL. */
     @Nullable
-    String unquoted(Function<Json, String> otherwise) {
+    public String unquoted(Function<Json, String> otherwise) {
         return switch (kind()) {
             case NULL -> null;
             case STRING -> string();
             default -> otherwise.apply(this);
         };
+    }
+
+    /** The inverse of {@link #strings}. */
+    public static List<@Nullable String> parseStrings(String array) {
+        return read(array, parser -> {
+            List<@Nullable String> strings = new ArrayList<>();
+            parser.nextToken();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                strings.add(parser.getValueAsString());
+            }
+            return strings;
+        });
     }
 
     /** Escapes can spell what text cannot hold. */
@@ -227,7 +265,7 @@ record Json(String text) {
                 "invalid input syntax for type json: \"" + text.substring(0, Math.min(text.length(), 100)) + "\"");
     }
 
-    static String quoted(String string) {
+    public static String quoted(String string) {
         StringBuilder json = new StringBuilder("\"");
         for (int place = 0; place < string.length(); place++) {
             char character = string.charAt(place);
@@ -243,7 +281,7 @@ record Json(String text) {
         return json.append('"').toString();
     }
 
-    static String strings(Stream<String> strings) {
-        return strings.map(Json::quoted).collect(joining(",", "[", "]"));
+    public static String strings(Stream<? extends @Nullable String> strings) {
+        return strings.map(string -> string == null ? "null" : quoted(string)).collect(joining(",", "[", "]"));
     }
 }

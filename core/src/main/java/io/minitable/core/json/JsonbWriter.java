@@ -1,17 +1,16 @@
-package io.minitable.engine.function;
+package io.minitable.core.json;
 
-import com.google.common.collect.Maps;
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.Json.Kind;
+import io.minitable.core.json.Json.Kind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** Writes a {@code jsonb} in its normal form, or in a variant of that. */
-final class JsonbWriter {
+public final class JsonbWriter {
     /** An exponent makes a short text long. */
-    static final int MAX_CHARACTERS = 2 << 20;
+    public static final int MAX_CHARACTERS = 2 << 20;
 
     private static final String INDENT = "    ";
 
@@ -29,24 +28,29 @@ final class JsonbWriter {
         this.style = style;
     }
 
-    static String normalized(Json value) {
+    /** Checks the text, too. */
+    public static String normalize(String text) {
+        return normalized(Json.checked(text));
+    }
+
+    public static String normalized(Json value) {
         return new JsonbWriter(Style.NORMAL).write(value).toString();
     }
 
     /** Leaves out the members of objects that are null, at any depth. */
-    static String withoutNulls(Json value) {
+    public static String withoutNulls(Json value) {
         return new JsonbWriter(Style.WITHOUT_NULLS).write(value).toString();
     }
 
-    static String pretty(Json value) {
+    public static String pretty(Json value) {
         return new JsonbWriter(Style.PRETTY).write(value).toString();
     }
 
-    static String array(List<Json> elements) {
+    public static String array(List<Json> elements) {
         return new JsonbWriter(Style.NORMAL).writeArray(elements).toString();
     }
 
-    static String object(Map<String, Json> members) {
+    public static String object(Map<String, Json> members) {
         return new JsonbWriter(Style.NORMAL).writeObject(members).toString();
     }
 
@@ -59,7 +63,7 @@ final class JsonbWriter {
             case STRING -> text.append(Json.quoted(value.string()));
             case NUMBER -> text.append(value.number().toPlainString());
             case ARRAY -> writeArray(value.elements());
-            case OBJECT -> writeObject(Jsonb.members(value));
+            case OBJECT -> writeObject(value.sortedMembers());
         };
     }
 
@@ -68,9 +72,11 @@ final class JsonbWriter {
     }
 
     private StringBuilder writeObject(Map<String, Json> members) {
-        Map<String, Json> kept =
-                Maps.filterValues(members, value -> style != Style.WITHOUT_NULLS || value.kind() != Kind.NULL);
-        return enclose('{', kept.entrySet(), this::writeMember, '}');
+        List<Map.Entry<String, Json>> kept = members.entrySet().stream()
+                .filter(member ->
+                        style != Style.WITHOUT_NULLS || member.getValue().kind() != Kind.NULL)
+                .toList();
+        return enclose('{', kept, this::writeMember, '}');
     }
 
     private void writeMember(Map.Entry<String, Json> member) {

@@ -1,7 +1,5 @@
-package io.minitable.sql.value;
+package io.minitable.core;
 
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -10,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Arrays of one dimension as text, such as <code>{a,"b c",NULL}</code>. */
-final class ArrayText {
+public final class ArrayText {
     private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)^$|^null$|[{},\"\\\\\\s]");
 
     private final String text;
@@ -20,7 +18,7 @@ final class ArrayText {
         this.text = text;
     }
 
-    static String format(List<?> elements, Function<Object, String> formatElement) {
+    public static String format(List<?> elements, Function<Object, String> formatElement) {
         StringJoiner out = new StringJoiner(",", "{", "}");
         for (Object element : elements) {
             out.add(element == null ? "NULL" : quote(formatElement.apply(element)));
@@ -34,9 +32,11 @@ final class ArrayText {
                 : element;
     }
 
-    static List<@Nullable Object> parse(String text, Function<String, Object> parseElement) {
+    public static List<@Nullable Object> parse(String text, Function<String, Object> parseElement) {
         ArrayText reader = new ArrayText(text.trim());
-        if (!reader.text.startsWith("{")) {
+        if (reader.text.matches("(?s)\\[[-+:\\d]+\\].*=.*")) {
+            throw explicitBounds();
+        } else if (!reader.text.startsWith("{")) {
             throw reader.malformed();
         }
         List<@Nullable Object> elements = new ArrayList<>();
@@ -106,11 +106,16 @@ final class ArrayText {
         return text.charAt(position++);
     }
 
-    static MinitableException manyDimensions() {
+    public static MinitableException manyDimensions() {
         return SqlState.FEATURE_NOT_SUPPORTED.error("arrays of several dimensions are not supported");
     }
 
+    public static MinitableException explicitBounds() {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                "arrays with explicit bounds are not supported", "Every array starts at 1.");
+    }
+
     private MinitableException malformed() {
-        return SqlState.INVALID_TEXT_REPRESENTATION.error("malformed array literal: " + BadInput.quote(text));
+        return SqlState.INVALID_TEXT_REPRESENTATION.error("malformed array literal: " + MinitableException.quote(text));
     }
 }
