@@ -63,6 +63,7 @@ specification that it was built to. None of them is in this repository.
 **SQL and estimates**
 
 - [Which parser](sql-parser.md)
+- [Views, ALTER TABLE and nested types](schema-changes.md)
 - [The PostgreSQL protocol and catalogs](sql-protocol.md)
 - [PostgreSQL's answers from DuckDB](postgres-answers-from-duckdb.md)
 - [Exact SQL and import: right, or refused](right-or-refused.md)
