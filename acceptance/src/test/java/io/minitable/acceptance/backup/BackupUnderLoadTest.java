@@ -79,7 +79,8 @@ class BackupUnderLoadTest {
                 "CREATE TABLE docs (id int PRIMARY KEY, body text) WITH (tablet_splits = '{5000,10000,15000}')",
                 "CREATE TABLE doomed (id int PRIMARY KEY, body text)",
                 "INSERT INTO doomed SELECT n, repeat('x', 100) FROM generate_series(1, 2000) n",
-                "CREATE ROLE ann LOGIN PASSWORD 'hers'");
+                "CREATE ROLE ann LOGIN PASSWORD 'hers' CONNECTION LIMIT 3",
+                "ALTER ROLE ann SET statement_timeout = '9s'");
         source.createSamples("docs", "10%");
         Churn churn = new Churn(source, "docs");
         long timestamp;
@@ -101,6 +102,8 @@ class BackupUnderLoadTest {
         assertThat(target.query("SELECT *, _commit_ts FROM docs ORDER BY id")).isEqualTo(churn.rowsAt(timestamp));
         assertThat(target.value("SELECT count(*) FROM doomed")).isEqualTo("2000");
         assertThat(target.query("SELECT * FROM minitable.users")).contains(List.of("ann", "analyst", "t"));
+        assertThat(target.query("SELECT rolconnlimit, rolconfig FROM pg_roles WHERE rolname = 'ann'"))
+                .containsExactly(List.of("3", "{statement_timeout=9s}"));
         await().atMost(TestCluster.PATIENCE)
                 .untilAsserted(() -> assertThat(target.query("SELECT table_name, rate, state FROM minitable.samples"))
                         .containsExactly(List.of("docs", "10%", "ready")));

@@ -48,6 +48,7 @@ public final class Definitions {
             case Statement.DropView drop -> tables.command("DROP VIEW", () -> tables.dropViews(drop));
             case Statement.CreateRole create -> tables.command("CREATE ROLE", () -> roles.create(create));
             case Statement.AlterRole alter -> Plan.command("ALTER ROLE", () -> roles.alter(alter));
+            case Statement.SetRoleSetting set -> tables.command("ALTER ROLE", () -> roles.set(set));
             case Statement.DropRole drop -> tables.command("DROP ROLE", () -> roles.drop(drop));
             case Statement.GrantRole grant ->
                 tables.command(grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE", () -> roles.grant(grant));

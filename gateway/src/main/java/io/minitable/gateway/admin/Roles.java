@@ -4,17 +4,20 @@ import io.minitable.control.ControlClient;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.login.ScramVerifier;
 import io.minitable.gateway.login.Users;
+import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.SqlRole;
 import io.minitable.sql.syntax.Statement;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Users. Each is an analyst, a writer or an admin, which SQL writes as membership in a role of that name. */
 final class Roles {
     private static final String KINDS = "The kinds of user are analyst, writer and admin.";
+    private static final int MAX_SETTINGS = 32;
 
     private final StatementContext context;
     private final ControlClient controllers;
@@ -38,9 +41,26 @@ final class Roles {
         Statement.RoleOptions options = alter.options();
         boolean ownPassword = alter.role().equals(context.session().user())
                 && options.flags().isEmpty()
-                && options.memberOf().isEmpty();
+                && options.memberOf().isEmpty()
+                && options.connectionLimit() == null;
         context.session().requireMayChange(ownPassword ? Privilege.ANALYST : Privilege.ADMIN, "ALTER ROLE");
         replace(with(existing(alter.role()), options));
+    }
+
+    void set(Statement.SetRoleSetting set) {
+        SqlRole.Builder role = existing(set.role()).toBuilder();
+        String name = SessionSettings.spelling(set.name().toLowerCase(Locale.ROOT));
+        if (set.value() != null) {
+            role.putSettings(name, SessionSettings.shown(name, set.value()));
+        } else if (name.equals("all")) {
+            role.clearSettings();
+        } else {
+            role.removeSettings(name);
+        }
+        if (role.getSettingsCount() > MAX_SETTINGS) {
+            throw SqlState.LIMIT_EXCEEDED.error("a role can hold at most " + MAX_SETTINGS + " settings");
+        }
+        replace(role.build());
     }
 
     void drop(Statement.DropRole drop) {
@@ -88,6 +108,16 @@ final class Roles {
         if (options.password() != null) {
             changed.setScramVerifier(
                     ScramVerifier.forPassword(options.password()).encode());
+        }
+        Long limit = options.connectionLimit();
+        if (limit != null && limit == -1) {
+            changed.clearConnectionLimit();
+        } else if (limit != null) {
+            if (limit < 0 || limit > Integer.MAX_VALUE) {
+                throw SqlState.INVALID_PARAMETER_VALUE.error(
+                        "invalid connection limit: " + limit, "Write -1 for none.");
+            }
+            changed.setConnectionLimit(limit.intValue());
         }
         for (String flag : options.flags()) {
             switch (flag) {

@@ -49,12 +49,19 @@ final class PgServer {
           datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C.UTF-8,
           datctype text=C.UTF-8, daticulocale text, datacl _text""", PgServer::databases),
             table("pg_roles", """
-          oid oid, rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f,
-          rolcanlogin bool=t, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********,
-          rolvaliduntil timestamptz, rolbypassrls bool=f, rolconfig _text""", PgServer::users),
+          oid oid, rolname name, rolsuper bool, rolconfig _text, rolconnlimit int4, rolinherit bool=t,
+          rolcreaterole bool=f, rolcreatedb bool=f, rolcanlogin bool=t, rolreplication bool=f,
+          rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool=f""", PgServer::users),
+            table(
+                    "pg_db_role_setting",
+                    "setrole oid, setconfig _text, setdatabase oid=0",
+                    view -> users(view).stream()
+                            .filter(user -> user[3] != null)
+                            .map(user -> row(user[0], user[3]))
+                            .toList()),
             table(
                     "pg_user",
-                    "usesysid oid, usename name, usesuper bool, usecreatedb bool=f, userepl bool=f",
+                    "usesysid oid, usename name, usesuper bool, useconfig _text, useconnlimit int4, usecreatedb bool=f, userepl bool=f",
                     PgServer::users),
             table(
                     "pg_timezone_names",
@@ -106,6 +113,17 @@ final class PgServer {
                 user -> row(
                         user.getName().equals(Users.BUILT_IN) ? BUILT_IN_USER_OID : oids.getAndIncrement(),
                         user.getName(),
-                        user.getKind() == SqlRole.Kind.ADMIN));
+                        user.getKind() == SqlRole.Kind.ADMIN,
+                        config(user),
+                        user.hasConnectionLimit() ? user.getConnectionLimit() : -1));
+    }
+
+    private static @Nullable List<String> config(SqlRole user) {
+        return user.getSettingsCount() == 0
+                ? null
+                : user.getSettingsMap().entrySet().stream()
+                        .map(setting -> setting.getKey() + "=" + setting.getValue())
+                        .sorted()
+                        .toList();
     }
 }

@@ -5,6 +5,7 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.settings.StartupSettings;
 import io.minitable.gateway.statement.Controllers;
+import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
@@ -25,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class Login {
     private final Cluster cluster;
     private final Controllers controllers;
+    private final OpenSessions sessions;
     private final Security security;
     private final SecureRandom random = new SecureRandom();
 
     public Login(Services services, Security security) {
         this.cluster = services.cluster();
         this.controllers = services.controllers();
+        this.sessions = services.sessions();
         this.security = security;
     }
 
@@ -45,7 +48,7 @@ public final class Login {
         connection.output().authentication(Output.Authentication.OK, "");
         String database =
                 parameters.getOrDefault("database", "").isEmpty() ? user : parameters.getOrDefault("database", "");
-        SessionSettings settings = StartupSettings.read(database, parameters);
+        SessionSettings settings = StartupSettings.read(role(user), database, parameters);
         settings.publish(KnownSettings.USER, user);
         settings.publish(KnownSettings.SUPERUSER, privilege(user) == Privilege.ADMIN ? "on" : "off");
         return new SessionState(
@@ -88,9 +91,27 @@ public final class Login {
         return role.getName().equals(Users.BUILT_IN) ? security.adminPassword() : null;
     }
 
+    /** The session must be listed already, so that two logins at once count each other. */
+    public void requireRoom(SessionState session) {
+        SqlRole role = role(session.user());
+        if (role.hasConnectionLimit()
+                && role.getKind() != SqlRole.Kind.ADMIN
+                && sessions.everywhere(session.user(), session, new Cancellation())
+                                .size()
+                        > role.getConnectionLimit()) {
+            throw new SqlState("53300")
+                    .error(
+                            "too many connections for role \"" + session.user() + "\"",
+                            "Its limit is " + role.getConnectionLimit() + ", on all gateways together.");
+        }
+    }
+
     private Privilege privilege(String user) {
+        return Privilege.valueOf(role(user).getKind().name());
+    }
+
+    private SqlRole role(String user) {
         return Users.find(cluster.catalog(), user)
-                .map(role -> Privilege.valueOf(role.getKind().name()))
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION.error("role \"" + user + "\" has been dropped"));
     }
 }

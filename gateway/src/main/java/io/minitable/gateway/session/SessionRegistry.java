@@ -77,6 +77,7 @@ public final class SessionRegistry implements Sessions {
             SessionState state = login.logIn(processId, connection, parameters);
             state.settings().reportChanges(connection.output()::parameterStatus);
             services.sessions().add(state, entry.secret(), entry.activity());
+            login.requireRoom(state);
             connection.output().cancelKey(processId, entry.secret());
             new Session(services, state, entry.activity()).serve();
         } catch (Disconnected gone) {

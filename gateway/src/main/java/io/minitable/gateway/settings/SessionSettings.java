@@ -31,16 +31,34 @@ public final class SessionSettings {
     /** What RESET goes back to, and the read-only values. */
     private final Map<String, String> initial = new HashMap<>();
 
+    private final Ceilings ceilings;
     private final Map<String, String> reported = new HashMap<>();
     private Snapshot current = new Snapshot(Map.of(), Map.of());
     private boolean unreportedChanges = true;
     private @Nullable Parsed parsed;
 
+    /** Starts from the settings of the user's role. Unless that is an admin's, its limits cannot be lifted. */
+    SessionSettings(Map<String, String> ofRole, boolean isAdmin) {
+        initial.putAll(ofRole);
+        ceilings = isAdmin ? Ceilings.NONE : new Ceilings(ofRole);
+    }
+
+    /** The form in which a value is kept and shown. Throws if no session could set it. */
+    public static String shown(String name, String value) {
+        return settable(name, value).checked(value);
+    }
+
     /** Sets what RESET goes back to, from the start-up message. */
-    public void setInitial(String name, String value) {
+    void setInitial(String name, String value) {
         Setting setting = settable(name, value);
-        initial.put(setting.name(), setting.checked(value));
+        initial.put(setting.name(), allowed(setting, value));
         parsed = null;
+    }
+
+    private String allowed(Setting setting, String value) {
+        String shown = setting.checked(value);
+        ceilings.requireWithin(setting.name(), shown);
+        return shown;
     }
 
     /** Sets one of the values that only the server can change. */
@@ -51,7 +69,7 @@ public final class SessionSettings {
     /** A null value is the initial one. */
     public void set(String name, @Nullable String value, boolean local) {
         Setting setting = settable(name, Objects.requireNonNullElse(value, ""));
-        String shown = setting.checked(value == null ? initialValue(setting) : value);
+        String shown = allowed(setting, value == null ? initialValue(setting) : value);
         Map<String, String> session = new HashMap<>(current.session());
         Map<String, String> transaction = new HashMap<>(current.local());
         transaction.remove(setting.name());

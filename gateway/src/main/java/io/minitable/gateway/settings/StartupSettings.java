@@ -1,6 +1,7 @@
 package io.minitable.gateway.settings;
 
 import io.minitable.core.SqlState;
+import io.minitable.protocol.SqlRole;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
@@ -18,8 +19,8 @@ public final class StartupSettings {
 
     private StartupSettings() {}
 
-    public static SessionSettings read(String database, Map<String, String> parameters) {
-        SessionSettings settings = new SessionSettings();
+    public static SessionSettings read(SqlRole role, String database, Map<String, String> parameters) {
+        SessionSettings settings = new SessionSettings(role.getSettingsMap(), role.getKind() == SqlRole.Kind.ADMIN);
         Matcher name = DATABASE_NAME.matcher(database);
         if (!name.matches()) {
             throw new SqlState("3D000")

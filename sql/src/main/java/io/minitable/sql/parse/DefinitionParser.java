@@ -25,6 +25,8 @@ import io.minitable.sql.syntax.Statement.Rename;
 import io.minitable.sql.syntax.Statement.RenameColumn;
 import io.minitable.sql.syntax.Statement.RoleOptions;
 import io.minitable.sql.syntax.Statement.SetDefault;
+import io.minitable.sql.syntax.Statement.SetRoleSetting;
+import io.minitable.sql.syntax.Statement.SetSetting;
 import io.minitable.sql.syntax.Statement.TableOption;
 import io.minitable.sql.syntax.Statement.Truncate;
 import io.minitable.sql.syntax.TypeName;
@@ -35,9 +37,11 @@ import java.util.Locale;
 /** Parses the statements that define tables, views and roles, after their first word. */
 final class DefinitionParser {
     private final Tokens tokens;
+    private final ControlParser controls;
     private final QueryParser queries;
 
-    DefinitionParser(Tokens tokens, QueryParser queries) {
+    DefinitionParser(Tokens tokens, QueryParser queries, ControlParser controls) {
+        this.controls = controls;
         this.tokens = tokens;
         this.queries = queries;
     }
@@ -85,7 +89,7 @@ final class DefinitionParser {
         boolean view = tokens.accept("view");
         if (!view && !tokens.accept("table")) {
             expectRole("ALTER");
-            return new AlterRole(tokens.identifier(), roleOptions());
+            return alterRole(tokens.identifier());
         }
         boolean ifExists = tokens.accept("if", "exists");
         tokens.accept("only");
@@ -239,7 +243,19 @@ final class DefinitionParser {
         return SqlState.INVALID_TABLE_DEFINITION.error("multiple primary keys for a table are not allowed");
     }
 
+    private Definition alterRole(String role) {
+        if (tokens.accept("reset")) {
+            return new SetRoleSetting(role, controls.settingName(), null);
+        } else if (!tokens.accept("set")) {
+            return new AlterRole(role, roleOptions());
+        } else if (controls.set() instanceof SetSetting setting && !setting.local()) {
+            return new SetRoleSetting(role, setting.name(), setting.value());
+        }
+        throw Errors.syntax("ALTER ROLE … SET takes the name of a setting, and its value");
+    }
+
     private RoleOptions roleOptions() {
+        Long connectionLimit = null;
         tokens.accept("with");
         String password = null;
         List<String> flags = new ArrayList<>();
@@ -249,11 +265,13 @@ final class DefinitionParser {
                 password = tokens.expect(Kind.STRING);
             } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
                 memberOf.addAll(tokens.list(tokens::identifier));
+            } else if (tokens.accept("connection", "limit")) {
+                connectionLimit = tokens.accept("-") ? -tokens.integer() : tokens.integer();
             } else {
-                tokens.refuse("the role option", "valid", "connection", "set", "reset", "rename");
+                tokens.refuse("the role option", "valid", "in", "rename");
                 flags.add(tokens.identifier());
             }
         }
-        return new RoleOptions(password, flags, memberOf);
+        return new RoleOptions(password, flags, memberOf, connectionLimit);
     }
 }

@@ -65,8 +65,8 @@ public final class Parser {
         tokens = new Tokens(text);
         queries = new QueryParser(tokens);
         writes = new WriteParser(tokens, queries);
-        definitions = new DefinitionParser(tokens, queries);
         controls = new ControlParser(tokens, queries);
+        definitions = new DefinitionParser(tokens, queries, controls);
     }
 
     /** The statements between the semicolons; none if the text is only spaces and comments. */

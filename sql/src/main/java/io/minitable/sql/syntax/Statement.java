@@ -121,11 +121,19 @@ public sealed interface Statement
     record DropView(List<Name> views, boolean ifExists, boolean cascade) implements Definition {}
 
     /** {@code flags} are the bare words, such as {@code login}; {@code memberOf} is {@code IN ROLE}. */
-    record RoleOptions(@Nullable String password, List<String> flags, List<String> memberOf) {}
+    record RoleOptions(
+            @Nullable String password,
+            List<String> flags,
+            List<String> memberOf,
+            @Nullable Long connectionLimit) {}
 
     record CreateRole(String role, RoleOptions options) implements Definition {}
 
     record AlterRole(String role, RoleOptions options) implements Definition {}
+
+    /** {@code ALTER ROLE … SET}. A null value resets the setting, or with the name {@code all} every one. */
+    record SetRoleSetting(
+            String role, String name, @Nullable String value) implements Definition {}
 
     record DropRole(List<String> roles, boolean ifExists) implements Definition {}
 

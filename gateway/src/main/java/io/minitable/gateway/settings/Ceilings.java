@@ -1,0 +1,42 @@
+package io.minitable.gateway.settings;
+
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * The limits that an admin has set on a user's role. A session may tighten them, and never lift them.
+ *
+ * @param byName the role's settings, of which only those that limit a query's cost are ceilings
+ */
+record Ceilings(Map<String, String> byName) {
+    static final Ceilings NONE = new Ceilings(Map.of());
+
+    /** Both the name and the value are in the form in which they are shown. */
+    void requireWithin(String name, String value) {
+        String ceiling = byName.get(name);
+        if (ceiling != null && exceeds(name, value, ceiling)) {
+            throw SqlState.INSUFFICIENT_PRIVILEGE.error(
+                    "permission denied to set " + name + " to " + value + ": this user's limit is " + ceiling,
+                    "An admin can change it with ALTER ROLE … SET.");
+        }
+    }
+
+    private static boolean exceeds(String name, String value, String ceiling) {
+        return switch (name) {
+            case KnownSettings.STATEMENT_TIMEOUT, KnownSettings.IDLE_TIMEOUT ->
+                isLonger(Durations.parse(value), Durations.parse(ceiling));
+            case KnownSettings.ALLOW_LARGE_SCANS -> ceiling.equals("off") && value.equals("on");
+            case KnownSettings.SAMPLE ->
+                !ceiling.equals("off")
+                        && (value.equals("off") || Rate.parse(value).compareTo(Rate.parse(ceiling)) > 0);
+            default -> false;
+        };
+    }
+
+    /** Zero is no limit. */
+    private static boolean isLonger(Duration limit, Duration ceiling) {
+        return !ceiling.isZero() && (limit.isZero() || limit.compareTo(ceiling) > 0);
+    }
+}
