@@ -58,6 +58,12 @@ public interface ReplicationHost<R> {
     void dissolve(long groupId);
 
     /**
+     * Ends the local replica for good, and never answers for the group again. So the other replicas are not removed, and
+     * cannot take this node's silence about what it had promised for an empty log.
+     */
+    void end(long groupId);
+
+    /**
      * Takes the local replica out of a group that has been given up, and tells the other members nothing, since they would
      * remove theirs. The machine is given the rest of the log, committed or not. Then {@code salvage} runs, and once that
      * has completed the state is destroyed. After a restart the replica is back, unless the destruction was durable.

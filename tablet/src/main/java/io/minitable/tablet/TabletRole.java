@@ -17,6 +17,7 @@ import io.minitable.tablet.query.TabletQueryService;
 import io.minitable.tablet.replica.Abandonments;
 import io.minitable.tablet.replica.AsideFolder;
 import io.minitable.tablet.replica.ChangeLogTrimmer;
+import io.minitable.tablet.replica.Merger;
 import io.minitable.tablet.replica.Recollections;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
@@ -53,6 +54,7 @@ public final class TabletRole implements Role {
     private final ReplicationHost<List<WriteResult>> host;
     private final Abandonments abandonments;
     private final Recollections recollections;
+    private final Merger merger;
     private final Ticker ticker;
     private final WarmUp warmUp;
     private final long bootId;
@@ -75,6 +77,8 @@ public final class TabletRole implements Role {
         abandonments = new Abandonments(environment, replicas, keeper, host, aside);
         recollections = new Recollections(environment, cluster, replicas, abandonments);
         recollections.start();
+        merger = new Merger(environment, cluster, replicas, host, abandonments, settings);
+        merger.start();
         abandonments.start(cluster);
         host.useArbiters("control", cluster::controllerAddresses);
         warmUp = new WarmUp(environment.loop());
@@ -107,12 +111,12 @@ public final class TabletRole implements Role {
     }
 
     private void serve(Cluster cluster, TabletSettings settings) {
-        Loads loads = new Loads(environment, replicas, keeper.store());
+        Loads loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
         new WriteService(environment, cluster.clock(), replicas, loads, this::isDiskFull, settings.pendingWriteBytes())
                 .serve();
         new ReadService(environment, replicas).serve();
         new PinService(environment, cluster.clock(), replicas).serve();
-        new AdminService(environment, replicas, host, warmUp, abandonments, recollections).serve();
+        new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
@@ -149,8 +153,14 @@ public final class TabletRole implements Role {
 
     private void checkHealth() {
         healthy = !stopping
-                && host.groups().stream().allMatch(group -> group.status().caughtUp());
+                && host.groups().stream().allMatch(group -> group.status().caughtUp() || isFrozen(group.id()));
         warmUp.note(healthy);
+    }
+
+    /** Such a replica loses its leader as soon as it has been absorbed, and is needed no more. */
+    private boolean isFrozen(long tabletId) {
+        Replica replica = replicas.serving(tabletId);
+        return replica != null && replica.isFrozen();
     }
 
     @Override

@@ -46,6 +46,8 @@ public final class Host<R> implements ReplicationHost<R> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Host.class);
     private static final GroupMembers DISSOLVED =
             GroupMembers.newBuilder().setIndex(Long.MAX_VALUE).build();
+    private static final GroupMembers ENDED =
+            GroupMembers.newBuilder().setIndex(Long.MAX_VALUE - 1).build();
     private static final int MAX_REMNANTS = 10_000;
     private static final int CHORE_TICKS = 20;
 
@@ -206,6 +208,18 @@ public final class Host<R> implements ReplicationHost<R> {
         } else if (log == null || !log.committedMembers().equals(DISSOLVED)) {
             remove(replica(groupId), DISSOLVED);
         }
+    }
+
+    @Override
+    public void end(long groupId) {
+        Replica<R> replica = replicas.get(groupId);
+        if (replica != null) {
+            remove(replica, ENDED);
+        }
+    }
+
+    private boolean hasEnded(long groupId) {
+        return remnants.contains(groupId) && log(groupId).committedMembers().equals(ENDED);
     }
 
     @Override
@@ -377,6 +391,9 @@ public final class Host<R> implements ReplicationHost<R> {
     private void receive(NodeRef sender, GroupMessage message) {
         long groupId = message.getGroupId();
         Replica<R> replica = replicas.get(groupId);
+        if (replica == null && hasEnded(groupId)) {
+            return;
+        }
         if (replica == null && (isInvitation(message) || isDamagedRemnant(groupId))) {
             replica = replica(groupId);
         }

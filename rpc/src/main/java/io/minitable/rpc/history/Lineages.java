@@ -47,7 +47,7 @@ public final class Lineages {
         return lineage.getBranches(lineage.getBranchesCount() - 1);
     }
 
-    /** The lineage with only its latest branches. */
+    /** The lineage with only its latest branches, which all its keys must share. */
     public static Lineage abridge(Lineage lineage, int branches) {
         return lineage.getBranchesCount() <= branches
                 ? lineage

@@ -10,6 +10,7 @@ import io.minitable.protocol.WitnessedKeys;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.history.Lineages.Relation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +75,21 @@ public final class Witness {
     }
 
     public Verdict hear(KeyRange keys, Lineage heard) {
+        if (heard.getInheritedCount() == 0) {
+            return hearPlain(keys, heard);
+        }
+        Verdict.Plain worst = Verdict.Plain.AGREED;
+        List<LostWrites> losses = new ArrayList<>();
+        for (Part<Lineage> piece : MergedLineages.pieces(keys, heard)) {
+            switch (hearPlain(piece.range(), piece.value())) {
+                case Verdict.Forked(List<LostWrites> lost) -> losses.addAll(lost);
+                case Verdict.Plain plain -> worst = Collections.max(List.of(worst, plain));
+            }
+        }
+        return losses.isEmpty() ? worst : new Verdict.Forked(losses);
+    }
+
+    private Verdict hearPlain(KeyRange keys, Lineage heard) {
         if (followsOn(keys, heard)) {
             return Verdict.Plain.AGREED;
         }
@@ -105,22 +121,28 @@ public final class Witness {
 
     /** Takes a lineage that some node remembers. Unlike a leader's it is not the present one, so a fork is not followed. */
     public Recall recall(KeyRange keys, Lineage remembered) {
+        Recall recall = new Recall(new ArrayList<>(), new ArrayList<>());
+        MergedLineages.pieces(keys, remembered).forEach(piece -> recall(piece.range(), piece.value(), recall));
+        return recall;
+    }
+
+    private void recall(KeyRange keys, Lineage remembered, Recall outcome) {
         List<Part<Seen>> parts = seen.within(keys);
-        List<KeyRange> adopted = new ArrayList<>(seen.gaps(keys));
-        adopted.forEach(unseen -> seen.put(unseen, abridged(remembered, null)));
-        List<LostWrites> losses = new ArrayList<>();
+        for (KeyRange unseen : seen.gaps(keys)) {
+            seen.put(unseen, abridged(remembered, null));
+            outcome.adopted.add(unseen);
+        }
         for (Part<Seen> part : parts) {
             Lineage known = part.value().lineage();
             switch (Lineages.compare(known, remembered)) {
                 case LATER, TOO_LATE -> {
                     seen.put(part.range(), abridged(Lineages.extend(known, remembered), part.value().lostBranch));
-                    adopted.add(part.range());
+                    outcome.adopted.add(part.range());
                 }
-                case FORKED -> losses.add(loss(part.range(), remembered, known));
+                case FORKED -> outcome.losses.add(loss(part.range(), remembered, known));
                 case EARLIER, TOO_EARLY -> {}
             }
         }
-        return new Recall(adopted, losses);
     }
 
     private Seen abridged(Lineage lineage, @Nullable Branch lostBranch) {

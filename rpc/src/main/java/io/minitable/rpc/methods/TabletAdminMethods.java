@@ -1,8 +1,12 @@
 package io.minitable.rpc.methods;
 
 import io.minitable.protocol.AbandonReplicaRequest;
+import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
+import io.minitable.protocol.FreezeTabletRequest;
+import io.minitable.protocol.FreezeTabletResponse;
+import io.minitable.protocol.FrozenState;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.SealTabletRequest;
@@ -23,6 +27,16 @@ public final class TabletAdminMethods {
             Method.live("tablet_admin.create", CreateTabletRequest.parser(), TabletAdminResponse.parser());
     public static final Method<SplitTabletRequest, TabletAdminResponse> SPLIT =
             Method.live("tablet_admin.split", SplitTabletRequest.parser(), TabletAdminResponse.parser());
+    public static final Method<FreezeTabletRequest, FreezeTabletResponse> FREEZE =
+            Method.live("tablet_admin.freeze", FreezeTabletRequest.parser(), FreezeTabletResponse.parser());
+
+    public static final Method<AbsorbTabletRequest, TabletAdminResponse> ABSORB =
+            Method.live("tablet_admin.absorb", AbsorbTabletRequest.parser(), TabletAdminResponse.parser());
+
+    /** From the leader that is to absorb a frozen tablet, to any replica of it. */
+    public static final Method<InspectReplicaRequest, FrozenState> FETCH_FROZEN =
+            Method.bulk("tablet_admin.fetch_frozen", InspectReplicaRequest.parser(), FrozenState.parser());
+
     public static final Method<SetReplicasRequest, TabletAdminResponse> SET_REPLICAS =
             Method.live("tablet_admin.set_replicas", SetReplicasRequest.parser(), TabletAdminResponse.parser());
     public static final Method<TransferLeaderRequest, TabletAdminResponse> TRANSFER_LEADER =

@@ -35,6 +35,52 @@ class WitnessTest {
     }
 
     @Test
+    void aMergeContinuesBothHalvesAndAHalfThatWentBackIsStillFoundOut() {
+        Lineage left = elect(Lineages.of(List.of(), 0), 100);
+        Lineage right = elect(left, 200);
+        witness.hear(HALVES.getFirst(), left);
+        witness.hear(HALVES.getLast(), right);
+        Witness other = new Witness(witness.save(), 4);
+
+        assertThat(witness.hear(KeyRange.ALL, merge(HALVES.getFirst(), left, HALVES.getLast(), right, 300)))
+                .isEqualTo(Verdict.Plain.AGREED);
+        assertThat(witness.hear(HALVES.getLast(), right)).isEqualTo(Verdict.Plain.AGREED);
+        assertThat(other.hear(KeyRange.ALL, merge(HALVES.getFirst(), left, HALVES.getLast(), at(right, 150), 300)))
+                .isEqualTo(forked(HALVES.getLast(), 150, 200));
+    }
+
+    @Test
+    void manyMergesKeepALineageBoundedAndAnAbsentWitnessSeesNoFork() {
+        KeyRange keys = new KeyRange(Key.EMPTY, Key.of(1L));
+        Lineage merged = elect(Lineages.of(List.of(), 0), 10);
+        Witness absent = new Witness(List.of(), 4);
+        for (long start = 1; start < 200; start++) {
+            KeyRange next = new KeyRange(keys.end(), Key.of(start + 1));
+            Lineage right = elect(Lineages.of(List.of(), 0), 10 * start);
+            witness.hear(next, right);
+            absent.hear(next, right);
+            merged = merge(keys, merged, next, right, 10 * start + 5);
+            keys = new KeyRange(Key.EMPTY, next.end());
+
+            assertThat(merged.getInheritedCount()).isLessThan(MergedLineages.MAX_WAYS);
+            assertThat(witness.hear(keys, merged)).isEqualTo(Verdict.Plain.AGREED);
+        }
+        assertThat(absent.hear(keys, merged)).isEqualTo(Verdict.Plain.WITNESS_BEHIND);
+    }
+
+    private Lineage merge(KeyRange leftKeys, Lineage left, KeyRange rightKeys, Lineage right, long last) {
+        long id = random.nextLong();
+        long from = Math.max(left.getLast(), right.getLast());
+        return MergedLineages.branch(
+                        new KeyRange(leftKeys.start(), rightKeys.end()),
+                        MergedLineages.join(leftKeys, left, rightKeys, right),
+                        way -> Lineages.branch(way, id, from))
+                .toBuilder()
+                .setLast(last)
+                .build();
+    }
+
+    @Test
     void aTabletThatWentBackIsNeverAgreedWithAndIsFoundOutOnceItsTimeHasCaughtUp() {
         for (int run = 0; run < 2_000; run++) {
             List<Lineage> points = grow(Lineages.of(List.of(), 0), 60);

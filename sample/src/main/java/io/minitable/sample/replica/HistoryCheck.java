@@ -14,7 +14,6 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
-import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.Witness;
 import io.minitable.rpc.history.Witness.Verdict;
 import io.minitable.rpc.methods.KeeperMethods;
@@ -57,7 +56,8 @@ final class HistoryCheck {
         Verdict verdict = witness.hear(keys, lineage);
         if (verdict instanceof Verdict.Forked(List<LostWrites> losses)) {
             noteLosses(replica, open, losses);
-        } else if (verdict == Verdict.Plain.WITNESS_BEHIND && lineage.getBranchesCount() >= Lineages.MAX_BRANCHES) {
+        } else if (verdict == Verdict.Plain.WITNESS_BEHIND && lineage.getBranchesCount() > 1) {
+            // With one branch it was abridged, and the whole one follows.
             witness.forget(keys);
             if (open.mayHold(keys)) {
                 replica.condemn(Defect.UNVERIFIABLE);

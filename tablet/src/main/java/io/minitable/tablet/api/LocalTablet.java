@@ -12,7 +12,7 @@ public interface LocalTablet {
 
     long tableId();
 
-    /** Shrinks at a split; the start never changes. */
+    /** Shrinks at a split and grows at a merge; the start never changes. */
     KeyRange range();
 
     /** Whether this replica believes that it leads. That says who should send, never what is true. */

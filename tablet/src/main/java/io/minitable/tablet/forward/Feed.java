@@ -59,6 +59,10 @@ final class Feed {
         return id;
     }
 
+    boolean covers(KeyRange keys) {
+        return firstKeys.encloses(keys);
+    }
+
     HashBand hashes() {
         return hashes;
     }

@@ -26,11 +26,11 @@ final class Peer {
         return feeds.values();
     }
 
-    /** Names a feed for the coming tick. One that exists keeps what it knows. */
+    /** Names a feed for the coming tick. One that exists keeps what it knows, unless its tablet has grown. */
     void plan(NodeRef current, Feed.Id id, HashBand hashes, KeyRange keys) {
         node = current;
         Feed known = feeds.get(id);
-        nextFeeds.put(id, known != null ? known : new Feed(id, hashes, keys));
+        nextFeeds.put(id, known != null && known.covers(keys) ? known : new Feed(id, hashes, keys));
     }
 
     /** Drops the feeds that were not planned since the last call. */

@@ -60,8 +60,11 @@ public final class Pins {
      * @param isCurrent false while the replica replays old entries, whose readers are gone
      */
     public void follow(Tablet tablet, TabletCommand command, Tablet.Applied applied, boolean isCurrent) {
-        if (command.hasSplit() || command.hasSeal() || command.hasNewHistory()) {
+        if (Tablet.reshapes(command)) {
             dropOpen(tablet.id());
+        }
+        if (tablet.record().getFrozen()) {
+            return;
         }
         for (Pin pin : openOf(tablet.id())) {
             long before = pin.bytes();

@@ -11,6 +11,7 @@ import io.minitable.protocol.TabletSnapshotHeader;
 import io.minitable.replication.SnapshotSink;
 import io.minitable.replication.StateMachine;
 import io.minitable.tablet.state.Formats;
+import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.StoredTablets;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
@@ -50,18 +51,10 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
         return pace.admit(bytes.size()).thenRun(() -> {
             requireWanted();
             TabletSnapshotChunk chunk = Formats.parse(TabletSnapshotChunk.parser(), bytes);
-            Space space = Space.valueOf(chunk.getSpace());
-            if (space == Space.STATE) {
+            if (Space.valueOf(chunk.getSpace()) == Space.STATE) {
                 chunk.getValuesList().forEach(value -> clients.add(Formats.parse(ClientRecord.parser(), value)));
             }
-            keeper.store().write(batch -> {
-                for (int i = 0; i < chunk.getKeysCount(); i++) {
-                    batch.put(
-                            space,
-                            chunk.getKeys(i).toByteArray(),
-                            chunk.getValues(i).toByteArray());
-                }
-            });
+            keeper.store().write(batch -> FrozenTablet.Part.write(chunk, batch));
         });
     }
 

@@ -1,13 +1,10 @@
 package io.minitable.tablet.replica;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.TabletSnapshotChunk;
 import io.minitable.replication.SnapshotSource;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.state.FrozenTablet;
-import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreException;
 import java.util.ArrayDeque;
@@ -57,24 +54,13 @@ final class OutgoingSnapshot implements SnapshotSource {
                 cursor = parts.getFirst().open().get();
             }
             if (cursor.valid()) {
-                return Optional.of(chunk(parts.getFirst().space(), cursor));
+                return Optional.of(parts.getFirst().chunk(cursor, CHUNK_BYTES).toByteString());
             }
             cursor.close();
             cursor = null;
             parts.removeFirst();
         }
         return Optional.empty();
-    }
-
-    private static ByteString chunk(Space space, StoreCursor entries) {
-        TabletSnapshotChunk.Builder chunk = TabletSnapshotChunk.newBuilder().setSpace(space.name());
-        for (int bytes = 0; bytes < CHUNK_BYTES && entries.valid(); entries.next()) {
-            byte[] value = entries.value();
-            chunk.addKeys(UnsafeByteOperations.unsafeWrap(entries.key()))
-                    .addValues(UnsafeByteOperations.unsafeWrap(value));
-            bytes += entries.key().length + value.length;
-        }
-        return chunk.build().toByteString();
     }
 
     @Override

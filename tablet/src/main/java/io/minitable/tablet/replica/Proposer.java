@@ -7,6 +7,7 @@ import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -60,6 +62,7 @@ public final class Proposer {
     private long lastProposed;
     private int entriesInFlight;
     private boolean drainScheduled;
+    private boolean holdingWrites;
 
     Proposer(Environment environment, ProposalTurns turns, ClusterClock clock, StoreKeeper keeper, Replica replica) {
         this.loop = environment.loop();
@@ -103,7 +106,24 @@ public final class Proposer {
         });
     }
 
+    /** Proposes no write until the work has ended. One such work runs at a time. */
+    <T> CompletableFuture<T> holdingWrites(Supplier<CompletableFuture<T>> work) {
+        if (holdingWrites) {
+            return CompletableFuture.failedFuture(
+                    SqlState.OVERLOADED.error("tablet " + replica.id() + " is already merging"));
+        }
+        holdingWrites = true;
+        return Futures.done().thenCompose(_ -> work.get()).whenComplete((_, _) -> {
+            holdingWrites = false;
+            drainSoon();
+        });
+    }
+
     private CompletableFuture<List<WriteResult>> propose(TabletCommand.Builder command) {
+        if (command.hasAbsorb()) {
+            // The ways of both halves end where the next branch begins.
+            branchId = 0;
+        }
         Overrun.stamp(command.setFormatVersion(Formats.VERSION), clock.bounds());
         command.setBranchId(branchId(command.getProposedTimestamp()));
         ReplicaStatus status = replica.group().status();
@@ -142,9 +162,12 @@ public final class Proposer {
     /** Proposes what can be proposed, and turns away what has waited too long. Call it at least once a tick. */
     public void drain() {
         while (!waiting.isEmpty()) {
-            if (!replica.leading()) {
+            if (!replica.leading() || replica.isFrozen()) {
                 waiting.removeFirst().result().complete(new WriteResult.Elsewhere());
-            } else if (entriesInFlight < WRITE_ENTRIES_IN_FLIGHT && isNextLoaded() && keeper.takesNewWork()) {
+            } else if (!holdingWrites
+                    && entriesInFlight < WRITE_ENTRIES_IN_FLIGHT
+                    && isNextLoaded()
+                    && keeper.takesNewWork()) {
                 proposeWrites();
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
                 waiting.removeFirst()

@@ -106,6 +106,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         return tablet.record().getSealed();
     }
 
+    public boolean isFrozen() {
+        return tablet.record().getFrozen();
+    }
+
     void retire() {
         retired = true;
         forgetPrepared();
@@ -137,6 +141,9 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (isSealed()) {
             throw Tablet.sealedError();
         }
+        if (isFrozen()) {
+            throw new NotLeaderException(null);
+        }
     }
 
     /** Starts to load rows for {@link Tablet#get}. */
@@ -164,6 +171,9 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 .setMembersIndex(members.getIndex())
                 .setVersion(tablet.epoch(members.getIndex()))
                 .setSealed(isSealed())
+                .setFrozen(isFrozen())
+                .setGrownVersion(tablet.record().getGrownVersion())
+                .setEndVersion(tablet.record().getEndVersion())
                 .setLastChildId(tablet.record().getLastChildId())
                 .build();
     }
@@ -182,7 +192,14 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     @Override
     public CompletableFuture<Void> prepare(long index, ByteString entry) {
-        return retired ? Futures.done() : prepared(index, entry).rows().loaded();
+        if (retired) {
+            return Futures.done();
+        }
+        Prepared next = prepared(index, entry);
+        return tablet.absorption(next.command())
+                .filter(_ -> !withdrawn)
+                .map(right -> replicas.makeRoom(this, right))
+                .orElseGet(next.rows()::loaded);
     }
 
     private Prepared prepared(long index, ByteString entry) {
@@ -211,7 +228,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         }
         TabletCommand logged = prepared(index, entry).command();
         // The controllers have disposed of the range as it was, and have given up any child.
-        TabletCommand command = withdrawn ? logged.toBuilder().clearSplit().build() : logged;
+        TabletCommand command =
+                withdrawn ? logged.toBuilder().clearSplit().clearAbsorb().build() : logged;
         Tablet.Applied applied;
         try {
             applied = tablet.apply(index, command, () -> group().membersAt(index));
@@ -229,7 +247,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (applied.child() != null) {
             group().split(index, applied.child().id(), replicas.add(applied.child()));
         }
-        if (command.hasSplit() || command.hasSeal() || command.hasNewHistory()) {
+        if (Tablet.reshapes(command)) {
             replicas.changed();
         }
         return applied.writes();

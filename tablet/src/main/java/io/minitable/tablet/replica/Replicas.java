@@ -16,11 +16,13 @@ import io.minitable.replication.SnapshotSource;
 import io.minitable.replication.StateMachine;
 import io.minitable.replication.StateStore;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.pin.Pins;
+import io.minitable.tablet.state.Absorption;
 import io.minitable.tablet.state.ChangeLog;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.StoredTablets;
@@ -37,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +62,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
     private final TreeMap<Long, IncomingSnapshot> incoming = new TreeMap<>();
     private final Set<Long> fencedIds = new HashSet<>();
+    private BiFunction<Replica, Absorption, CompletableFuture<Void>> roomMaker = (_, _) -> Futures.done();
     private Runnable changeListener = () -> {};
     private Consumer<Replica> retirementListener = _ -> {};
 
@@ -73,7 +77,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.pins = new Pins(environment);
     }
 
-    /** The listener hears of every new leader, member, split and seal. It must not call back into a group. */
+    /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */
     public void onChange(Runnable listener) {
         changeListener = listener;
     }
@@ -81,6 +85,21 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** The listener sees each replica just before its state is destroyed or handed on. */
     void beforeRetiring(Consumer<Replica> listener) {
         retirementListener = listener;
+    }
+
+    /** Names who takes the replicas of absorbed keys off this node. Call it before any group has had a turn. */
+    void makeRoomWith(BiFunction<Replica, Absorption, CompletableFuture<Void>> maker) {
+        roomMaker = maker;
+    }
+
+    /** Already complete if no other replica here has the keys. Otherwise ask again once it is. */
+    CompletableFuture<Void> makeRoom(Replica left, Absorption right) {
+        incomingOf(left.tableId())
+                .map(IncomingSnapshot::record)
+                .filter(record -> Messages.range(record.getKeys()).overlaps(right.keys()))
+                .toList()
+                .forEach(record -> destroy(record.getTabletId()));
+        return roomMaker.apply(left, right);
     }
 
     void changed() {
@@ -127,7 +146,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return overlapping(tableId, keys).filter(Replica::isServing);
     }
 
-    private Stream<Replica> overlapping(long tableId, KeyRange keys) {
+    Stream<Replica> overlapping(long tableId, KeyRange keys) {
         TreeMap<Key, Replica> table = byTableAndStart.get(tableId);
         if (table == null) {
             return Stream.empty();
@@ -135,6 +154,10 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         Key first = Objects.requireNonNullElse(table.floorKey(keys.start()), keys.start());
         return (keys.hasEnd() ? table.subMap(first, keys.end()) : table.tailMap(first))
                 .values().stream().filter(replica -> replica.range().overlaps(keys));
+    }
+
+    Set<Long> ids() {
+        return byId.keySet();
     }
 
     Set<Long> tableIds() {

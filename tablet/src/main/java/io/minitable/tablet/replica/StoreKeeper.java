@@ -150,7 +150,7 @@ public final class StoreKeeper {
     }
 
     /** Completes once everything written so far is durable, however long the disk stays full. */
-    CompletableFuture<Void> flush() {
+    public CompletableFuture<Void> flush() {
         flushedLately = true;
         if (!hasRoomToFlush()) {
             return flushLater();

@@ -17,8 +17,12 @@ public record TabletSettings(
         long pendingWriteBytes,
         long reservedDiskBytes,
         long transferBytesPerSecond,
+        long mergeBytes,
         Duration scrubInterval,
         StoreOptions store) {
+
+    /** A merge's entry has up to this much of rows, of changes and of retry records, and must fit in one command. */
+    static final long MAX_MERGE_BYTES = 4 << 20;
 
     public static TabletSettings read(Settings settings) {
         return new TabletSettings(
@@ -29,6 +33,7 @@ public record TabletSettings(
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
                 settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20),
                 settings.bytes("tablet.transfer_bytes_per_second", 64L << 20),
+                Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
                         settings.bytes("tablet.write_buffer_bytes", StoreOptions.DEFAULT.writeBufferBytes()),

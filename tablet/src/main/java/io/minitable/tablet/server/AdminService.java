@@ -3,9 +3,12 @@ package io.minitable.tablet.server;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
+import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.FreezeTabletRequest;
+import io.minitable.protocol.FreezeTabletResponse;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
@@ -20,16 +23,20 @@ import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.tablet.replica.Abandonments;
+import io.minitable.tablet.replica.Merger;
 import io.minitable.tablet.replica.Recollections;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.replica.StoreKeeper;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries out the controllers' commands. Each may come twice, or late. */
@@ -41,6 +48,8 @@ public final class AdminService {
     private final WarmUp warmUp;
     private final Abandonments abandonments;
     private final Recollections recollections;
+    private final Merger merger;
+    private final StoreKeeper keeper;
 
     public AdminService(
             Environment environment,
@@ -48,7 +57,11 @@ public final class AdminService {
             ReplicationHost<List<WriteResult>> host,
             WarmUp warmUp,
             Abandonments abandonments,
-            Recollections recollections) {
+            Recollections recollections,
+            Merger merger,
+            StoreKeeper keeper) {
+        this.merger = merger;
+        this.keeper = keeper;
         this.abandonments = abandonments;
         this.recollections = recollections;
         this.environment = environment;
@@ -61,6 +74,8 @@ public final class AdminService {
         Rpc rpc = environment.rpc();
         rpc.serve(TabletAdminMethods.CREATE, this::create);
         rpc.serve(TabletAdminMethods.SPLIT, this::split);
+        rpc.serve(TabletAdminMethods.FREEZE, this::freeze);
+        rpc.serve(TabletAdminMethods.ABSORB, this::absorb);
         rpc.serve(TabletAdminMethods.SET_REPLICAS, this::setReplicas);
         rpc.serve(TabletAdminMethods.TRANSFER_LEADER, this::transferLeader);
         rpc.serve(TabletAdminMethods.SEAL, this::seal);
@@ -105,7 +120,26 @@ public final class AdminService {
                 TabletCommand.newBuilder()
                         .setSplit(TabletCommand.Split.newBuilder()
                                 .setChildId(request.getChildId())
-                                .setKey(request.getKey())));
+                                .setKey(request.getKey())
+                                .setVersion(request.getVersion())));
+    }
+
+    private CompletableFuture<FreezeTabletResponse> freeze(FreezeTabletRequest request) {
+        Replica leader = leader(request.getTabletId());
+        if (leader.range().start().isEmpty()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error("tablet " + leader.id() + " has no left neighbour");
+        }
+        boolean wanted =
+                !leader.isFrozen() && !leader.isSealed() && leader.range().equals(Messages.range(request.getKeys()));
+        return (wanted ? merger.freeze(leader) : CompletableFuture.completedFuture(Optional.<Key>empty()))
+                .thenApply(cut -> FreezeTabletResponse.newBuilder()
+                        .setTablet(leader(leader.id()).descriptor())
+                        .setCutKey(cut.orElse(Key.EMPTY).toByteString())
+                        .build());
+    }
+
+    private CompletableFuture<TabletAdminResponse> absorb(AbsorbTabletRequest request) {
+        return answer(request.getTabletId(), merger.absorb(leader(request.getTabletId()), request));
     }
 
     private CompletableFuture<TabletAdminResponse> setReplicas(SetReplicasRequest request) {
@@ -141,7 +175,13 @@ public final class AdminService {
                 request.getTabletId(),
                 recollections
                         .keepIfLost(replica == null ? List.of() : List.of(replica))
-                        .thenRun(() -> host.evict(request.getTabletId(), members)));
+                        .thenRun(() -> {
+                            if (request.getAbsorbed()) {
+                                host.end(request.getTabletId());
+                            } else {
+                                host.evict(request.getTabletId(), members);
+                            }
+                        }));
     }
 
     private CompletableFuture<InspectReplicaResponse> inspect(InspectReplicaRequest request) {
@@ -156,7 +196,7 @@ public final class AdminService {
         if (replica != null) {
             response.setTablet(replica.descriptor()).setHasData(true).setLastTimestamp(replica.last());
         }
-        return CompletableFuture.completedFuture(response.build());
+        return (request.getDurable() ? keeper.flush() : Futures.done()).thenApply(_ -> response.build());
     }
 
     private CompletableFuture<TabletAdminResponse> abandon(AbandonReplicaRequest request) {

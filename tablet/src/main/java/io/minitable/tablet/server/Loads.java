@@ -2,15 +2,18 @@ package io.minitable.tablet.server;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
 import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
-import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.FrozenTablet;
+import io.minitable.tablet.state.LiveSize;
 import io.minitable.tablet.state.StoredTablets;
+import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import java.time.Duration;
@@ -29,7 +32,17 @@ public final class Loads {
     /** A figure is reported again, and a middle found again, only when it has moved by this share. */
     private static final double NOTABLE_CHANGE = 0.2;
 
-    private record Size(KeyRange range, long bytes, Optional<Key> middle) {}
+    /** Deletes do not shrink the store's estimate, so a tablet whose changes have stopped for this long is counted again. */
+    private static final long QUIET_MICROS = 3 * Micros.PER_SECOND;
+
+    /** The pause between such counts doubles up to this while they find nothing new. */
+    private static final int MAX_RECOUNT_INTERVALS = 256;
+
+    /**
+     * @param bytes exact if the tablet is small, and else the estimate
+     * @param changedAt the time of its last change when it was measured
+     */
+    private record Size(KeyRange range, long bytes, long estimate, long changedAt, Optional<Key> middle) {}
 
     private static final class Load {
         final RecentWrites writes = new RecentWrites();
@@ -38,6 +51,8 @@ public final class Loads {
         Size size;
 
         boolean measuring;
+        int intervalsSinceCount;
+        int recountIntervals = 1;
         double reportedPerSecond;
         Optional<Key> writesMiddle = Optional.empty();
     }
@@ -46,10 +61,12 @@ public final class Loads {
     private final Replicas replicas;
     private final Store store;
     private final Worker worker;
+    private final long maxCountedBytes;
     private final Map<Long, Load> loads = new TreeMap<>();
     private long advancedAtNanos;
 
-    public Loads(Environment environment, Replicas replicas, Store store) {
+    public Loads(Environment environment, Replicas replicas, Store store, long maxCountedBytes) {
+        this.maxCountedBytes = maxCountedBytes;
         this.environment = environment;
         this.replicas = replicas;
         this.store = store;
@@ -77,7 +94,7 @@ public final class Loads {
                 .setTerm(replica.group().term());
         // Figures from before a split would have the tablet split again.
         if (load.size != null && load.size.range().equals(replica.range())) {
-            report.setBytes(load.size.bytes()).setWritesPerSecond(load.reportedPerSecond);
+            report.setMeasured(true).setBytes(load.size.bytes()).setWritesPerSecond(load.reportedPerSecond);
             load.size
                     .middle()
                     .filter(replica.tablet()::canSplitAt)
@@ -125,18 +142,37 @@ public final class Loads {
         load.measuring = true;
         List<Span> spans = StoredTablets.rowSpans(replica.tablet().record());
         worker.call(() -> spans.stream().mapToLong(store::approximateBytes).sum())
-                .thenCompose(bytes -> load.size == null || differ((double) bytes, (double) load.size.bytes())
-                        ? findMiddle(replica.view(), bytes).thenAccept(size -> load.size = size)
+                .thenCompose(estimate -> isOutdated(load, replica.tablet(), estimate)
+                        ? count(replica.view(), estimate).thenAccept(size -> note(load, size))
                         : Futures.done())
                 .whenComplete((_, _) -> load.measuring = false);
     }
 
-    private CompletableFuture<Size> findMiddle(TabletView view, long bytes) {
+    private static boolean isOutdated(Load load, Tablet tablet, long estimate) {
+        Size size = load.size;
+        long changedAt = tablet.version().getUnchangedSince();
+        return size == null
+                || differ((double) estimate, (double) size.estimate())
+                || (++load.intervalsSinceCount >= load.recountIntervals
+                        && changedAt != size.changedAt()
+                        && tablet.last() - changedAt > QUIET_MICROS);
+    }
+
+    private CompletableFuture<Size> count(FrozenTablet view, long estimate) {
         return worker.call(() -> {
             try (view) {
-                return new Size(view.range(), bytes, MiddleKey.of(view));
+                LiveSize live = LiveSize.of(view, maxCountedBytes);
+                long bytes = live.cut().isEmpty() ? live.bytes() : Math.max(live.bytes(), estimate);
+                return new Size(view.range(), bytes, estimate, view.unchangedSince(), MiddleKey.of(view));
             }
         });
+    }
+
+    private static void note(Load load, Size size) {
+        boolean news = load.size == null || differ((double) size.bytes(), (double) load.size.bytes());
+        load.recountIntervals = news ? 1 : Math.min(2 * load.recountIntervals, MAX_RECOUNT_INTERVALS);
+        load.intervalsSinceCount = 0;
+        load.size = size;
     }
 
     private static boolean differ(double now, double before) {

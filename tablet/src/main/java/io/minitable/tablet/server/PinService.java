@@ -74,6 +74,9 @@ public final class PinService {
             throw Tablet.sealedError();
         }
         Pin pin = replicas.pins().find(request.getStep().getPinId(), replica.id());
+        if (replica.isFrozen()) {
+            return redirect(request);
+        }
         return pin == null
                 ? PinResponse.getDefaultInstance()
                 : PinResponse.newBuilder()

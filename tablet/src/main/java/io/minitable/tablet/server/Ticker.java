@@ -81,7 +81,7 @@ public final class Ticker {
         List<CompletableFuture<Void>> ticks = new ArrayList<>();
         for (Replica replica : replicas.leading()) {
             replica.proposer().drain();
-            if (!replica.isSealed()) {
+            if (!replica.isSealed() && !replica.isFrozen()) {
                 ticks.add(tick(replica));
             }
         }

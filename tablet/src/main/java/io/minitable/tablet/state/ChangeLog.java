@@ -3,8 +3,10 @@ package io.minitable.tablet.state;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
 import io.minitable.protocol.ChangeRecord;
 import io.minitable.protocol.TabletRecord;
+import io.minitable.rpc.Messages;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
@@ -47,7 +49,7 @@ public final class ChangeLog {
 
     static void write(Batch batch, TabletRecord tablet, Change change) {
         ChangeRecord.Builder record =
-                ChangeRecord.newBuilder().setHash(change.hash()).setHistory(tablet.getHistory());
+                ChangeRecord.newBuilder().setHash(change.hash()).setHistory(history(tablet, change.key()));
         if (change.before() != null) {
             record.setBefore(UnsafeByteOperations.unsafeWrap(change.before().value()))
                     .setBeforeTimestamp(change.before().commitTimestamp());
@@ -67,12 +69,31 @@ public final class ChangeLog {
         try (Walk walk = new Walk(reader, tablet.getTableId(), collector.keys(), collector.from())) {
             for (; walk.valid() && periodStart(walk.timestamp()) <= collector.to(); walk.next()) {
                 ChangeRecord record = Formats.parse(ChangeRecord.parser(), walk.value());
-                if (record.getHistory() == tablet.getHistory()) {
+                if (record.getHistory() == history(tablet, walk.rowKey())) {
                     collector.offer(decode(walk.rowKey(), walk.timestamp(), record));
                 }
             }
         }
         return collector.finish();
+    }
+
+    /** The number that marks a key's records as this tablet's. Absorbed keys keep theirs, so their records stay valid. */
+    private static long history(TabletRecord tablet, Key key) {
+        for (int i = 0; i < tablet.getHistoriesCount(); i++) {
+            if (Messages.range(tablet.getHistories(i).getKeys()).contains(key)) {
+                return tablet.getHistories(i).getHistory();
+            }
+        }
+        return tablet.getHistory();
+    }
+
+    static void putHistories(TabletRecord tablet, KeyRangeMap<Long> histories) {
+        KeyRange keys = Messages.range(tablet.getKeys());
+        histories.put(keys, tablet.getHistory());
+        tablet.getHistoriesList()
+                .forEach(absorbed -> Messages.range(absorbed.getKeys())
+                        .intersection(keys)
+                        .ifPresent(part -> histories.put(part, absorbed.getHistory())));
     }
 
     private static Change decode(Key key, long timestamp, ChangeRecord record) {

@@ -38,6 +38,11 @@ final class ChangeTail {
         }
     }
 
+    /** For a tablet that has absorbed keys whose changes up to this timestamp are only in the store. */
+    void beginAfter(long timestamp) {
+        from = Math.max(from, timestamp);
+    }
+
     private void dropOldest() {
         Change dropped = changes.removeFirst();
         bytes -= ChangeCollector.bytesOf(dropped);

@@ -1,22 +1,26 @@
 package io.minitable.tablet.state;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
+import io.minitable.protocol.TabletSnapshotChunk;
 import io.minitable.protocol.TabletSnapshotHeader;
 import io.minitable.rpc.Messages;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,12 +80,15 @@ public final class FrozenTablet implements TabletView {
     public List<Part> parts() {
         List<Part> parts = new ArrayList<>();
         parts.add(new Part(Space.STATE, () -> snapshot.cursor(StateKeys.clients(record.getTabletId()))));
-        parts.add(new Part(
-                Space.CHANGES, () -> new ChangeLog.Walk(snapshot, record.getTableId(), range(), record.getLogFrom())));
+        parts.add(changesSince(record.getLogFrom()));
         for (Span span : Rows.spans(record.getTableId(), range(), HashBand.ALL)) {
             parts.add(new Part(Space.ROWS, () -> snapshot.cursor(span)));
         }
         return parts;
+    }
+
+    Part changesSince(long from) {
+        return new Part(Space.CHANGES, () -> new ChangeLog.Walk(snapshot, record.getTableId(), range(), from));
     }
 
     @Override
@@ -90,5 +97,35 @@ public final class FrozenTablet implements TabletView {
     }
 
     /** Some of the tablet's entries in one space. Opening them may block. */
-    public record Part(Space space, Supplier<StoreCursor> open) {}
+    public record Part(Space space, Supplier<StoreCursor> open) {
+        /** The next entries of an open part, up to the one that passes the bytes. */
+        public TabletSnapshotChunk chunk(StoreCursor entries, long maxBytes) {
+            TabletSnapshotChunk.Builder chunk = TabletSnapshotChunk.newBuilder().setSpace(space.name());
+            for (long bytes = 0; bytes < maxBytes && entries.valid(); entries.next()) {
+                byte[] value = entries.value();
+                chunk.addKeys(UnsafeByteOperations.unsafeWrap(entries.key()))
+                        .addValues(UnsafeByteOperations.unsafeWrap(value));
+                bytes += entries.key().length + value.length;
+            }
+            return chunk.build();
+        }
+
+        /** All of it, unless that is more than one such chunk. It blocks. */
+        Optional<TabletSnapshotChunk> read(long maxBytes) {
+            try (StoreCursor entries = open.get()) {
+                TabletSnapshotChunk chunk = chunk(entries, maxBytes);
+                return entries.valid() ? Optional.empty() : Optional.of(chunk);
+            }
+        }
+
+        public static void write(TabletSnapshotChunk chunk, Batch batch) {
+            Space space = Space.valueOf(chunk.getSpace());
+            for (int i = 0; i < chunk.getKeysCount(); i++) {
+                batch.put(
+                        space,
+                        chunk.getKeys(i).toByteArray(),
+                        chunk.getValues(i).toByteArray());
+            }
+        }
+    }
 }

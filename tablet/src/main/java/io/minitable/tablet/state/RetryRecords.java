@@ -17,6 +17,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What a tablet remembers of the requests that it has applied, so that a retry gets the first answer and writes nothing.
@@ -65,6 +67,55 @@ final class RetryRecords {
         return copy;
     }
 
+    /** Adds the records of an absorbed tablet. A request that a split had cut in two has a part in each. */
+    void absorb(List<ClientRecord> absorbed, long absorbedHorizon) {
+        horizon = Math.max(horizon, absorbedHorizon);
+        for (ClientRecord record : absorbed) {
+            clients.merge(record.getClientId(), record, RetryRecords::unite);
+            unsaved.add(record.getClientId());
+        }
+        clients.values().stream()
+                .sorted(BY_USE)
+                .toList()
+                .forEach(record -> clients.putLast(record.getClientId(), record));
+    }
+
+    private static ClientRecord unite(ClientRecord one, ClientRecord other) {
+        long finishedBelow = Math.max(one.getFinishedBelow(), other.getFinishedBelow());
+        SortedMap<Long, Request> requests = new TreeMap<>();
+        for (ClientRecord record : List.of(one, other)) {
+            record.getRequestsList()
+                    .forEach(request -> requests.merge(request.getSequence(), request, RetryRecords::unite));
+        }
+        return one.toBuilder()
+                .setFinishedBelow(finishedBelow)
+                .setLatestFirstSent(Math.max(one.getLatestFirstSent(), other.getLatestFirstSent()))
+                .setUsedAt(Math.max(one.getUsedAt(), other.getUsedAt()))
+                .clearRequests()
+                .addAllRequests(requests.tailMap(finishedBelow).values())
+                .build();
+    }
+
+    /** Of two requests under one number the later is kept. The earlier's sender was restored from memory, and is gone. */
+    private static Request unite(Request one, Request other) {
+        Request later = one.getBaseTimestamp() < other.getBaseTimestamp() ? other : one;
+        if (one.getFingerprint() != other.getFingerprint()) {
+            return later;
+        }
+        Map<Integer, Long> results = results(one);
+        results.putAll(results(other));
+        Request.Builder united = later.toBuilder().clearPositions().clearTimestampOffsets();
+        results.forEach((position, result) -> add(united, position, result));
+        return united.build();
+    }
+
+    /** What they take in a message. */
+    long bytes() {
+        return clients.values().stream()
+                .mapToLong(ClientRecord::getSerializedSize)
+                .sum();
+    }
+
     long horizon() {
         return horizon;
     }
@@ -73,15 +124,19 @@ final class RetryRecords {
     Map<Integer, Long> earlierResults(WriteRequest write) {
         for (Request request : client(write).getRequestsList()) {
             if (request.getSequence() == write.getSequence() && request.getFingerprint() == write.getFingerprint()) {
-                Map<Integer, Long> results = new LinkedHashMap<>();
-                for (int i = 0; i < request.getPositionsCount(); i++) {
-                    long offset = request.getTimestampOffsets(i);
-                    results.put(request.getPositions(i), offset == 0 ? 0 : request.getBaseTimestamp() + offset);
-                }
-                return results;
+                return results(request);
             }
         }
         return Map.of();
+    }
+
+    private static Map<Integer, Long> results(Request request) {
+        Map<Integer, Long> results = new LinkedHashMap<>();
+        for (int i = 0; i < request.getPositionsCount(); i++) {
+            long offset = request.getTimestampOffsets(i);
+            results.put(request.getPositions(i), offset == 0 ? 0 : request.getBaseTimestamp() + offset);
+        }
+        return results;
     }
 
     /** Whether the client has finished with the sequence number, or has used it for other mutations. */

@@ -36,6 +36,9 @@ public final class StoredTablets {
                 .setHistory(tablet.getTabletId())
                 .setEpochBase(Math.max(0, tablet.getVersion() - 1))
                 .setShapeIndex(0)
+                .setFrozen(tablet.getFrozen() || record.getFrozen())
+                .clearHistories()
+                .clearEndVersion()
                 .build();
     }
 

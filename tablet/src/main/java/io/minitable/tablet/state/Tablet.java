@@ -17,6 +17,7 @@ import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.history.Lineages;
+import io.minitable.rpc.history.MergedLineages;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
@@ -24,7 +25,9 @@ import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Store;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -105,6 +108,11 @@ public final class Tablet {
         return found(store, successor, progress(0), retries.copy(), batch -> batch.delete(StateKeys.everything(id())));
     }
 
+    /** Whether the entry may change which keys the tablet serves. */
+    public static boolean reshapes(TabletCommand command) {
+        return command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET && !command.hasCapture();
+    }
+
     public static MinitableException sealedError() {
         return SqlState.UNDEFINED_TABLE.error("the table was dropped or truncated");
     }
@@ -116,6 +124,11 @@ public final class Tablet {
      */
     public Applied apply(long index, TabletCommand command, Supplier<GroupMembers> members) {
         Formats.requireKnown(command.getFormatVersion(), "a log entry of tablet " + id());
+        if (record.getFrozen()) {
+            return applyFrozen(index, command);
+        }
+        Optional<Absorption> absorbed = absorption(command);
+        absorbed.ifPresent(right -> absorb(right, index));
         boolean branched = enterBranch(command.getBranchId());
         RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList());
         EntryWrites writes = new EntryWrites(stored, range, retries, last, record.getWritten(), command);
@@ -144,6 +157,7 @@ public final class Tablet {
                 saveRecord(batch);
             }
             saveProgress(batch, index);
+            absorbed.ifPresent(right -> right.write(batch));
             if (child != null) {
                 child.save(batch);
             }
@@ -156,16 +170,52 @@ public final class Tablet {
         return new Applied(results, writes.changes(), completeTo, child);
     }
 
+    /** Its rows, time and lineage may already be part of another tablet, so only a seal still counts. */
+    private Applied applyFrozen(long index, TabletCommand command) {
+        if (command.hasSeal()) {
+            seal(index);
+            store.write(this::saveRecord);
+        }
+        skip(index);
+        return new Applied(
+                Collections.nCopies(command.getWritesCount(), new WriteResult.Elsewhere()),
+                List.of(),
+                Long.MAX_VALUE,
+                null);
+    }
+
+    /** The neighbour that this tablet would absorb if it applied the entry now. */
+    public Optional<Absorption> absorption(TabletCommand command) {
+        return command.hasAbsorb()
+                ? Optional.of(new Absorption(command.getAbsorb())).filter(right -> right.fits(record))
+                : Optional.empty();
+    }
+
+    /** Its time becomes the later of the two, whatever the leader's clock shows. */
+    private void absorb(Absorption right, long index) {
+        TabletProgress theirs = right.progress();
+        record = right.merge(record, index);
+        range = Messages.range(record.getKeys());
+        last = Math.max(last, theirs.getLast());
+        unchangedSince = Math.max(unchangedSince, theirs.getUnchangedSince());
+        lastWrite = right.wasWritten() ? Math.max(lastWrite, theirs.getUnchangedSince()) : lastWrite;
+        era = right.era(era);
+        retries.absorb(right.clients(), theirs.getRetryHorizon());
+        tail.beginAfter(theirs.getUnchangedSince());
+    }
+
+    private void seal(long index) {
+        record = record.toBuilder().setSealed(true).setShapeIndex(index).build();
+    }
+
     /** Says whether the entry begins a branch. */
     private boolean enterBranch(long branchId) {
         List<Branch> branches = record.getBranchesList();
         if (branchId == 0 || (!branches.isEmpty() && branches.getLast().getId() == branchId)) {
             return false;
         }
-        record = record.toBuilder()
-                .clearBranches()
-                .addAllBranches(Lineages.branch(branches, branchId, last))
-                .build();
+        record = withLineage(
+                record, MergedLineages.branch(range, lineage(), way -> Lineages.branch(way, branchId, last)));
         return true;
     }
 
@@ -175,8 +225,9 @@ public final class Tablet {
                 return split(index, command.getSplit(), members.get());
             }
             case CAPTURE -> record = Capture.change(record, command.getCapture(), last);
-            case SEAL ->
-                record = record.toBuilder().setSealed(true).setShapeIndex(index).build();
+            case SEAL -> seal(index);
+            case FREEZE ->
+                record = record.toBuilder().setFrozen(true).setShapeIndex(index).build();
             case NEW_HISTORY ->
                 record = record.toBuilder()
                         .setHistory(command.getNewHistory().getId())
@@ -185,7 +236,7 @@ public final class Tablet {
                         .setShapeIndex(index)
                         .setLogFrom(last)
                         .build();
-            case ACTION_NOT_SET -> {}
+            case ABSORB, ACTION_NOT_SET -> {}
         }
         return null;
     }
@@ -193,7 +244,7 @@ public final class Tablet {
     /** Does nothing unless the key is inside the range, so a split that is repeated cannot touch its child. */
     private @Nullable Tablet split(long index, TabletCommand.Split split, GroupMembers members) {
         Key key = Key.from(split.getKey());
-        if (!canSplitAt(key)) {
+        if (!canSplitAt(key) || split.getVersion() < record.getGrownVersion()) {
             return null;
         }
         List<KeyRange> halves = range.splitAt(key);
@@ -209,6 +260,7 @@ public final class Tablet {
         record = record.toBuilder()
                 .setKeys(Messages.of(range))
                 .setLastChildId(split.getChildId())
+                .setEndVersion(right.getEpochBase())
                 .setShapeIndex(index)
                 .build();
         return new Tablet(
@@ -295,7 +347,28 @@ public final class Tablet {
     }
 
     public Lineage lineage() {
-        return Lineages.of(record.getBranchesList(), last);
+        return lineage(record, last);
+    }
+
+    static Lineage lineage(TabletRecord record, long last) {
+        Lineage own = Lineages.of(record.getBranchesList(), last);
+        return record.getInheritedCount() == 0
+                ? own
+                : own.toBuilder().addAllInherited(record.getInheritedList()).build();
+    }
+
+    static TabletRecord withLineage(TabletRecord record, Lineage lineage) {
+        return record.toBuilder()
+                .clearBranches()
+                .addAllBranches(lineage.getBranchesList())
+                .clearInherited()
+                .addAllInherited(lineage.getInheritedList())
+                .build();
+    }
+
+    /** What its retry records take in a message. */
+    public long retryBytes() {
+        return retries.bytes();
     }
 
     /** The timestamp of the latest entry with writes that this object has applied, or 0. */
@@ -307,7 +380,7 @@ public final class Tablet {
         return era;
     }
 
-    /** Rises with every split, seal and change of members, and goes on rising in a split's child. */
+    /** Rises with every split, merge, seal and change of members, and goes on rising in a split's child. */
     public long epoch(long membersIndex) {
         return record.getEpochBase() + Math.max(record.getShapeIndex(), membersIndex);
     }

@@ -65,6 +65,7 @@ final class TabletDriver {
         apply(TabletCommand.newBuilder()
                 .setSplit(TabletCommand.Split.newBuilder()
                         .setChildId(childId)
+                        .setVersion(tablet.epoch(0))
                         .setKey(Requests.key(key).toByteString())));
         return child;
     }

@@ -1,0 +1,148 @@
+package io.minitable.tablet.state;
+
+import io.minitable.core.HashBand;
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
+import io.minitable.core.Micros;
+import io.minitable.protocol.ClientRecord;
+import io.minitable.protocol.ClockEra;
+import io.minitable.protocol.FrozenState;
+import io.minitable.protocol.Lineage;
+import io.minitable.protocol.TabletProgress;
+import io.minitable.protocol.TabletRecord;
+import io.minitable.protocol.TabletRecord.KeysHistory;
+import io.minitable.protocol.TabletSnapshotChunk;
+import io.minitable.protocol.TabletSnapshotHeader;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.history.MergedLineages;
+import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.Space;
+import java.util.List;
+import java.util.Optional;
+
+/** What a frozen tablet adds to its left neighbour. It travels whole in one entry of that one's log. */
+public final class Absorption {
+    /** More than a frozen tablet's version can still rise, by entries that do nothing, changes of members and forces. */
+    private static final long VERSION_STEP = 1_000_000;
+
+    /** How far back the change log is taken, in turn, until it fits. A sample that is further behind gets a snapshot. */
+    private static final long[] LOG_SPANS_MICROS = {Long.MAX_VALUE, 60 * Micros.PER_SECOND, 5 * Micros.PER_SECOND};
+
+    private final FrozenState state;
+    private final TabletRecord right;
+    private final TabletProgress progress;
+
+    public Absorption(FrozenState state) {
+        this.state = state;
+        this.right = state.getHeader().getRecord();
+        this.progress = state.getHeader().getProgress();
+    }
+
+    /** Reads a frozen tablet, with as much of the newest part of its change log as fits in the bytes. It blocks. */
+    public static FrozenState read(FrozenTablet tablet, long maxChangeBytes) {
+        TabletSnapshotHeader.Builder header = tablet.header().toBuilder();
+        FrozenState.Builder state = FrozenState.newBuilder();
+        tablet.parts().stream()
+                .filter(part -> part.space() != Space.CHANGES)
+                .forEach(part -> state.addChunks(part.read(Long.MAX_VALUE).orElseThrow()));
+        for (long span : LOG_SPANS_MICROS) {
+            long from = Math.max(header.getRecord().getLogFrom(), tablet.at() - span);
+            Optional<TabletSnapshotChunk> changes = tablet.changesSince(from).read(maxChangeBytes);
+            if (changes.isPresent()) {
+                header.getRecordBuilder().setLogFrom(from);
+                return state.setHeader(header).addChunks(changes.get()).build();
+            }
+        }
+        header.getRecordBuilder().setLogFrom(tablet.at());
+        return state.setHeader(header).build();
+    }
+
+    public long tabletId() {
+        return right.getTabletId();
+    }
+
+    public KeyRange keys() {
+        return Messages.range(right.getKeys());
+    }
+
+    TabletProgress progress() {
+        return progress;
+    }
+
+    private long version() {
+        return right.getEpochBase() + progress.getAppliedIndex();
+    }
+
+    /** Whether this is the tablet's right neighbour now, and not one that was absorbed before the keys were split off again. */
+    public boolean fits(TabletRecord left) {
+        return !left.getSealed()
+                && !left.getFrozen()
+                && left.getTableId() == right.getTableId()
+                && left.getKeys().getEnd().equals(right.getKeys().getStart())
+                && left.getEndVersion() <= version();
+    }
+
+    /** Whether a tablet of these keys can only have come from a split after this merge. */
+    public boolean precedes(TabletRecord other) {
+        return other.getEpochBase() >= version() + VERSION_STEP;
+    }
+
+    /** The record of both. It has yet to begin the branch that they share. */
+    TabletRecord merge(TabletRecord left, long index) {
+        KeyRange leftKeys = Messages.range(left.getKeys());
+        Lineage lineage = MergedLineages.join(leftKeys, Tablet.lineage(left, 0), keys(), Tablet.lineage(right, 0));
+        long grownVersion = Math.max(left.getEpochBase(), version()) + VERSION_STEP;
+        KeyRangeMap<Long> histories = new KeyRangeMap<>();
+        ChangeLog.putHistories(left, histories);
+        ChangeLog.putHistories(right, histories);
+        TabletRecord.Builder merged = Tablet.withLineage(left, lineage).toBuilder()
+                .setKeys(Messages.of(new KeyRange(leftKeys.start(), keys().end())))
+                .setEpochBase(grownVersion)
+                .setGrownVersion(grownVersion)
+                .setEndVersion(right.getEndVersion())
+                .setShapeIndex(index)
+                .setWritten(left.getWritten() || right.getWritten())
+                .clearLastChildId()
+                .clearHistories();
+        histories.parts().stream()
+                .filter(part -> part.value() != left.getHistory())
+                .forEach(part -> merged.addHistories(KeysHistory.newBuilder()
+                        .setKeys(Messages.of(part.range()))
+                        .setHistory(part.value())));
+        Capture.threshold(left).ifPresent(last -> merged.setLogFrom(Math.max(left.getLogFrom(), completeFrom(last))));
+        return merged.build();
+    }
+
+    /** Even hashes that it did not capture have had no change since its last. */
+    private long completeFrom(long lastHash) {
+        return Math.min(
+                progress.getUnchangedSince(),
+                Capture.completeFrom(right, HashBand.upTo(lastHash)).orElse(Long.MAX_VALUE));
+    }
+
+    /** The era in which the timestamps of both are honest. */
+    ClockEra era(ClockEra left) {
+        long since =
+                progress.getEra().getId() == left.getId() ? progress.getEra().getSince() : progress.getLast() + 1;
+        return left.toBuilder().setSince(Math.max(left.getSince(), since)).build();
+    }
+
+    boolean wasWritten() {
+        return right.getWritten();
+    }
+
+    List<ClientRecord> clients() {
+        return state.getChunksList().stream()
+                .filter(chunk -> Space.valueOf(chunk.getSpace()) == Space.STATE)
+                .flatMap(chunk -> chunk.getValuesList().stream())
+                .map(value -> Formats.parse(ClientRecord.parser(), value))
+                .toList();
+    }
+
+    /** Stores its rows and changes. No other replica on this node may have its keys. */
+    void write(Batch batch) {
+        state.getChunksList().stream()
+                .filter(chunk -> Space.valueOf(chunk.getSpace()) != Space.STATE)
+                .forEach(chunk -> FrozenTablet.Part.write(chunk, batch));
+    }
+}
