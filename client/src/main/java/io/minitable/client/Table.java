@@ -96,6 +96,11 @@ public final class Table {
         return writeAll(List.of(write)).getFirst();
     }
 
+    /** As {@link #write}, but where that would block for room, this gives nothing and writes nothing. */
+    public Optional<CompletableFuture<WriteResult>> tryWrite(Write write) {
+        return session.tryWrite(write);
+    }
+
     /** Gives the writes together, so that those for one tablet share a request. Each succeeds or fails by itself. */
     public List<CompletableFuture<WriteResult>> writeAll(List<Write> writes) {
         return session.write(writes);
@@ -130,6 +135,15 @@ public final class Table {
                         response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
                         Attempts.PATIENCE))
                 .thenApply(this::onlyRow);
+    }
+
+    /** Reads each key's row as {@link #get} does, with fewer requests. The rows are not of one moment. */
+    public CompletableFuture<List<Optional<Row>>> getAll(List<Key> keys) {
+        List<Key> asked = List.copyOf(keys);
+        return session.read(asked)
+                .thenApply(found -> asked.stream()
+                        .map(key -> Optional.ofNullable(found.get(key)).map(row -> Row.of(schema(), row)))
+                        .toList());
     }
 
     private Optional<Row> onlyRow(GetResponse response) {

@@ -1,8 +1,10 @@
 package io.minitable.client;
 
 import com.google.protobuf.MessageLite;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.LocateRequest;
+import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -64,14 +67,29 @@ final class TableSession {
                 admitted = new ArrayList<>();
                 admission.admit(write);
             }
-            PendingWrite pending = new PendingWrite(write, environment.loop().nanoTime() + timeout.toNanos(), null);
-            admitted.add(pending);
-            // The caller gets a copy, so that cancelling it cannot free the room of a write that is still on its way.
-            results.add(pending.result.copy());
-            pending.result.whenComplete((_, _) -> admission.release(write));
+            results.add(track(write, admitted));
         }
         enqueue(admitted);
         return results;
+    }
+
+    Optional<CompletableFuture<WriteResult>> tryWrite(Write write) {
+        if (!admission.tryAdmit(write)) {
+            return Optional.empty();
+        }
+        List<PendingWrite> admitted = new ArrayList<>(1);
+        CompletableFuture<WriteResult> result = track(write, admitted);
+        enqueue(admitted);
+        return Optional.of(result);
+    }
+
+    private CompletableFuture<WriteResult> track(Write write, List<PendingWrite> admitted) {
+        PendingWrite pending = new PendingWrite(write, environment.loop().nanoTime() + timeout.toNanos(), null);
+        admitted.add(pending);
+        // The caller gets a copy, so that cancelling it cannot free the room of a write that is still on its way.
+        CompletableFuture<WriteResult> result = pending.result.copy();
+        pending.result.whenComplete((_, _) -> admission.release(write));
+        return result;
     }
 
     List<CompletableFuture<WriteResult>> writeChain(List<Write> writes, WriteRequest.Order order) {
@@ -92,6 +110,11 @@ final class TableSession {
                 .execute(() ->
                         turns.atNextTurn(() -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
         return result;
+    }
+
+    CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys) {
+        admission.requireOpen();
+        return environment.loop().submit(() -> new RowReads(routes, this::call).read(keys));
     }
 
     CompletableFuture<Optional<String>> knownLeader(KeyRange keys) {

@@ -10,6 +10,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.LocateResponse;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.TableDescriptor;
@@ -279,6 +280,40 @@ class WriteQueuesTest {
 
         assertThat(arrivals.getLast().keys()).containsExactly("b1", "a7");
         assertThat(arrivals.getLast().request.getGivenUpList()).containsExactly(lateCopy);
+    }
+
+    @Test
+    void readsShareARequestWithinATabletAndFollowItsSplit() {
+        List<Integer> sizes = new ArrayList<>();
+        TabletRoute left = routes.getRoutes(0).toBuilder()
+                .setEpoch(1)
+                .setKeys(Messages.of(new KeyRange(Key.of("a"), Key.of("a5"))))
+                .build();
+        TabletRoute right = left.toBuilder()
+                .setTabletId(1)
+                .setKeys(Messages.of(new KeyRange(Key.of("a5"), Key.of("b"))))
+                .build();
+        server.rpc().serve(TabletMethods.GET, get -> {
+            GetResponse.Builder response = GetResponse.newBuilder();
+            if (get.getTabletId() == 'a'
+                    && get.getKeysList().contains(Key.of("a7").toByteString())) {
+                response.setRedirect(Redirect.newBuilder().addRoutes(left).addRoutes(right));
+            } else {
+                sizes.add(get.getKeysCount());
+                get.getKeysList().stream()
+                        .filter(key -> !Key.from(key).equals(Key.of("a2")))
+                        .forEach(key -> response.addRowsBuilder().setKey(key).setCommitTimestamp(get.getTabletId()));
+            }
+            return CompletableFuture.completedFuture(response.build());
+        });
+
+        var rows = table.getAll(Stream.of("a1", "b", "a7", "a2").map(table::key).toList());
+        world.runFor(A_MOMENT);
+
+        assertThat(rows.resultNow())
+                .map(row -> row.map(Row::commitTimestamp).orElse(0L))
+                .containsExactly((long) 'a', (long) 'b', 1L, 0L);
+        assertThat(sizes).containsExactlyInAnyOrder(1, 2, 1);
     }
 
     private WriteRequest.GivenUp leaveInDoubt(String key) {

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
 
 /** Single-row statements that are sent together must behave as if each had waited for the one before. */
@@ -185,7 +187,58 @@ class BatchesTest {
     }
 
     @Test
-    void batchesOfCountersThatRaceLoseNoIncrement() throws Exception {
+    void byKeyEachStatementStillSeesThoseBeforeItOnItsKey() throws SQLException {
+        create("b_keys");
+        sql.run("SET minitable.batch_order = by_key");
+
+        assertThat(batch(
+                        "INSERT INTO b_keys AS t VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = t.n * 10 + excluded.n",
+                        1,
+                        150,
+                        1,
+                        250,
+                        1,
+                        150))
+                .hasSize(6)
+                .containsOnly(1);
+        assertThat(batch("UPDATE b_keys SET n = 0 WHERE id = ? AND n < 20 + ?", 1, 150, 9, 250))
+                .containsExactly(0, 1, 0, 1);
+        assertThat(unprepared(
+                        "DELETE FROM b_keys WHERE id = 150",
+                        "DELETE FROM b_keys WHERE id = 150",
+                        "INSERT INTO b_keys VALUES (150, 8)",
+                        "UPDATE b_keys SET n = 20 WHERE id = 250",
+                        "UPDATE b_keys SET n = n + 1 WHERE id = 150",
+                        "UPDATE b_keys SET n = n + 1 WHERE id = 250",
+                        "INSERT INTO b_keys VALUES (5, (SELECT n FROM b_keys WHERE id = 250))"))
+                .containsExactly(1, 0, 1, 1, 1, 1, 1);
+
+        assertThat(sql.rows("SELECT * FROM b_keys ORDER BY id")).isEqualTo("1|24 5|21 150|9 250|21");
+    }
+
+    @Test
+    void byKeyAnErrorSaysThatNothingWasWrittenOnlyIfThatIsSo() throws SQLException {
+        create("b_key_errors");
+        sql.run("SET minitable.batch_order = by_key");
+        sql.run("INSERT INTO b_key_errors VALUES (1, 2147483647), (2, 0), (150, 0)");
+        String increment = "UPDATE b_key_errors SET n = n + 1 WHERE id = ? AND ? >= 0";
+
+        Sql.fails("22003", () -> batch(increment, 7, 1, 150));
+        Sql.fails("40003", () -> batch(increment, 2, 1, 150));
+        Sql.fails("23505", () -> batch("INSERT INTO b_key_errors VALUES (?, ?)", 2, 150));
+        assertThat(sql.rows("SELECT n FROM b_key_errors WHERE id > 1 ORDER BY id"))
+                .isEqualTo("1 0");
+
+        SQLException error =
+                assertThrows(SQLException.class, () -> batch("INSERT INTO b_key_errors VALUES (?, ?)", 2, 250));
+        assertThat(error.getSQLState())
+                .isEqualTo(sql.rows("SELECT n FROM b_key_errors WHERE id = 250").isEmpty() ? "23505" : "40003");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"strict", "by_key"})
+    void batchesOfCountersThatRaceLoseNoIncrement(String order) throws Exception {
+        sql.run("DROP TABLE IF EXISTS b_race");
         create("b_race");
         List<Callable<Integer>> writers = IntStream.range(0, 4)
                 .<Callable<Integer>>mapToObj(writer -> () -> {
@@ -193,6 +246,7 @@ class BatchesTest {
                             PreparedStatement add = own.connection()
                                     .prepareStatement(
                                             "INSERT INTO b_race AS t VALUES (?, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1")) {
+                        own.run("SET minitable.batch_order = " + order);
                         for (int i = 0; i < 200; i++) {
                             add.setInt(1, 80 + (i + 10 * writer) % 40);
                             add.addBatch();
@@ -211,8 +265,11 @@ class BatchesTest {
         assertThat(sql.rows("SELECT count(*), min(n), max(n) FROM b_race")).isEqualTo("40|20|20");
     }
 
-    @Test
-    void aBatchIsRefusedInABlockAndFollowsATruncateByAnotherGateway() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"strict", "by_key"})
+    void aBatchIsRefusedInABlockAndFollowsATruncateByAnotherGateway(String order) throws SQLException {
+        sql.run("SET minitable.batch_order = " + order);
+        sql.run("DROP TABLE IF EXISTS b_truncated");
         create("b_truncated");
         String insert = "INSERT INTO b_truncated VALUES (?, ?)";
         sql.run("BEGIN");

@@ -7,11 +7,14 @@ import io.minitable.acceptance.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 
 /** One JDBC connection, with short ways to state what a statement should do. */
 record Sql(Connection connection) implements AutoCloseable {
@@ -32,6 +35,24 @@ record Sql(Connection connection) implements AutoCloseable {
         return TestCluster.query(connection, sql).stream()
                 .map(row -> String.join("|", row))
                 .collect(Collectors.joining(" "));
+    }
+
+    /** A statement that the driver prepares on the server, under a name, from its first use. */
+    PreparedStatement prepare(String sql) throws SQLException {
+        PreparedStatement statement = connection.prepareStatement(sql);
+        statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+        return statement;
+    }
+
+    static int update(PreparedStatement statement, @Nullable Object... values) throws SQLException {
+        return with(statement, values).executeUpdate();
+    }
+
+    static PreparedStatement with(PreparedStatement statement, @Nullable Object... values) throws SQLException {
+        for (int i = 0; i < values.length; i++) {
+            statement.setObject(i + 1, values[i]);
+        }
+        return statement;
     }
 
     long copy(String sql, String data) throws SQLException, IOException {

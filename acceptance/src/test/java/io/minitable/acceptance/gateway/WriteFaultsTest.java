@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +29,19 @@ class WriteFaultsTest {
             sql.run("INSERT INTO counter VALUES (1, 0)");
             incrementThroughAFailover(cluster, sql);
 
+            PreparedStatement insert = sql.prepare("INSERT INTO counter VALUES (?, 0)");
+            PreparedStatement read = sql.prepare("SELECT hits FROM counter WHERE id = ?");
+
             List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
             servers.forEach(cluster::pause);
             sql.run("SET statement_timeout = '500ms'");
             sql.refuses("57014", INCREMENT); // It waits to read, and has sent nothing.
             sql.refuses("40003", "INSERT INTO counter VALUES (2, 0)");
+            for (int id = 3; id < 6; id++) {
+                int key = id;
+                Sql.fails("40003", () -> Sql.update(insert, key));
+                Sql.fails("57014", () -> Sql.with(read, key).executeQuery());
+            }
             servers.forEach(cluster::resume);
         }
     }

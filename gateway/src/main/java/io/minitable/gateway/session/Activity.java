@@ -37,7 +37,8 @@ final class Activity implements OpenSessions.Work {
         }
     }
 
-    private synchronized void enter(Cancellation cancellation, Duration timeout) {
+    /** With {@link #leave}, the two halves of {@link #run}, for work that does not wait on a thread. */
+    synchronized void enter(Cancellation cancellation, Duration timeout) {
         requireAlive();
         if (running.isEmpty()) {
             hasDeadline = !timeout.isZero();
@@ -46,7 +47,7 @@ final class Activity implements OpenSessions.Work {
         running.push(cancellation);
     }
 
-    private synchronized void leave() {
+    synchronized void leave() {
         running.pop();
     }
 

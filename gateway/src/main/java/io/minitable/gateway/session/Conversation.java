@@ -30,16 +30,24 @@ final class Conversation {
     private final Output output;
     private final Portals portals;
     private final PreparedStatements prepared;
+    private final KeptPlans plans;
     private final Dispatcher dispatcher;
     private final WriteSeries series;
 
-    Conversation(SessionState session, Portals portals, PreparedStatements prepared, Dispatcher dispatcher) {
+    Conversation(
+            SessionState session,
+            Portals portals,
+            PreparedStatements prepared,
+            KeptPlans plans,
+            Dispatcher dispatcher,
+            WriteSeries series) {
         this.session = session;
         this.output = session.connection().output();
         this.portals = portals;
         this.prepared = prepared;
         this.dispatcher = dispatcher;
-        this.series = new WriteSeries(dispatcher);
+        this.plans = plans;
+        this.series = series;
     }
 
     void answer(Frame frame) {
@@ -126,7 +134,11 @@ final class Conversation {
         for (byte[] bytes : bind.parameters()) {
             sizeBytes += VALUE_OVERHEAD_BYTES + (bytes == null ? 0 : bytes.length);
         }
-        portals.add(bind.portal(), portalOf(bind, prepared.get(bind.statement())), false, sizeBytes);
+        Prepared statement = prepared.get(bind.statement());
+        portals.add(bind.portal(), portalOf(bind, statement), false, sizeBytes);
+        if (!bind.statement().isEmpty() && !bind.parameters().isEmpty()) {
+            var _ = plans.keep(statement);
+        }
         output.signal(Output.Signal.BIND_COMPLETE);
     }
 
@@ -161,7 +173,7 @@ final class Conversation {
         }
     }
 
-    private void describeRows(@Nullable List<Table.Field> columns, Formats formats) {
+    void describeRows(@Nullable List<Table.Field> columns, Formats formats) {
         if (columns == null) {
             output.signal(Output.Signal.NO_DATA);
         } else {

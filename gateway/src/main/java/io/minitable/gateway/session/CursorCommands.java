@@ -128,7 +128,7 @@ final class CursorCommands {
         return new Plan(arguments.parameterTypes(), target.columns(), () -> {
             Plan plan = dispatcher.plan(
                     statement, new Parameters(target.parameterTypes(), context.values(arguments)), context);
-            target.requireSameColumns(plan);
+            target.requireSameColumns(plan.columns());
             return plan.action().get();
         });
     }

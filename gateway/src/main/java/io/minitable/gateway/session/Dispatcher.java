@@ -2,7 +2,6 @@ package io.minitable.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.admin.Definitions;
@@ -17,10 +16,8 @@ import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.statement.Transaction;
-import io.minitable.gateway.write.LoneWrite;
 import io.minitable.gateway.write.Writes;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.syntax.Query;
@@ -29,9 +26,7 @@ import io.minitable.sql.value.PgType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +97,12 @@ final class Dispatcher {
         ended(portal, startNanos, null);
     }
 
+    /** Counts a statement that was run in another way than through {@link #run}. */
+    void ranElsewhere(Portal portal, @Nullable SqlState error) {
+        services.meters().statements().increment();
+        ended(portal, activity.statement().startedNanos(), error);
+    }
+
     private void ended(Portal portal, long startNanos, @Nullable SqlState error) {
         long tookNanos = System.nanoTime() - startNanos;
         if (portal.statement() instanceof Statement.Write) {
@@ -130,36 +131,6 @@ final class Dispatcher {
             portals.discard(portal);
             throw failure;
         }
-    }
-
-    /** The statement as one mutation, if it is one. It has had no effect, so it may still be run in the ordinary way. */
-    Optional<LoneWrite> asLoneWrite(Portal portal) {
-        if (!(portal.statement() instanceof Statement.Write write)) {
-            return Optional.empty();
-        }
-        Namespace namespace = new SessionNamespace(
-                        services, session, services.cluster().catalog(), portal.cancellation())
-                .withoutRoutines();
-        return Writes.asLoneWrite(
-                write, portal.parameters(), new StatementContext(services, session, namespace, portal.cancellation()));
-    }
-
-    /** Waits, where it can be cancelled. See {@link LoneWrite#awaitReady}. */
-    int awaitReady(Portal portal, LoneWrite write) {
-        return activity.run(portal.cancellation(), session.settings().changeTimeout(), write::awaitReady);
-    }
-
-    /** Waits, where it can be cancelled, for a statement that was sent ahead. See {@link LoneWrite#awaitTag}. */
-    Optional<String> awaitTag(Portal portal, LoneWrite write, CompletableFuture<WriteResult> outcome) {
-        Optional<String> tag =
-                activity.run(portal.cancellation(), session.settings().changeTimeout(), () -> write.awaitTag(outcome));
-        if (tag.isPresent()) {
-            services.meters().statements().increment();
-            services.meters()
-                    .writeLatency()
-                    .record(System.nanoTime() - activity.statement().startedNanos(), TimeUnit.NANOSECONDS);
-        }
-        return tag;
     }
 
     Plan plan(Statement statement, Parameters parameters, StatementContext context) {
@@ -200,12 +171,12 @@ final class Dispatcher {
         }
     }
 
-    private StatementContext context(Catalog catalog, Cancellation cancellation) {
+    StatementContext context(Catalog catalog, Cancellation cancellation) {
         return new StatementContext(
                 services, session, new SessionNamespace(services, session, catalog, cancellation), cancellation);
     }
 
-    private Duration timeout(Statement statement) {
+    Duration timeout(Statement statement) {
         boolean changes = statement instanceof Statement.Write
                 || statement instanceof Statement.Definition
                 || statement instanceof Statement.Call

@@ -5,6 +5,7 @@ import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Message;
 import io.minitable.gateway.wire.MessageParser;
 import io.minitable.gateway.wire.Output;
+import io.minitable.gateway.write.WriteGroup;
 import io.minitable.sql.syntax.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pipeline {
     private static final int FRAMES_A_STATEMENT = 4;
-    private static final Message DESCRIBE_PORTAL = new Message.Describe(Message.Target.PORTAL, "");
+    static final Message DESCRIBE_PORTAL = new Message.Describe(Message.Target.PORTAL, "");
 
     private final Connection connection;
     private final Conversation conversation;
@@ -99,7 +100,7 @@ final class Pipeline {
 
     private @Nullable Message read() {
         if (framesRead > waiting.size()) {
-            waiting = connection.peek(WriteSeries.MAX_STATEMENTS * FRAMES_A_STATEMENT);
+            waiting = connection.peek(WriteGroup.MAX_STATEMENTS * FRAMES_A_STATEMENT);
             if (framesRead > waiting.size()) {
                 return null;
             }

@@ -47,6 +47,10 @@ final class Portal implements AutoCloseable {
         return parameters;
     }
 
+    List<@Nullable Object> values() {
+        return requireNonNull(parameters.values());
+    }
+
     Formats formats() {
         return formats;
     }
@@ -66,7 +70,7 @@ final class Portal implements AutoCloseable {
 
     void start(Plan plan) {
         if (prepared != null) {
-            prepared.requireSameColumns(plan);
+            prepared.requireSameColumns(plan.columns());
         }
         columns = plan.columns();
         result = plan.action().get();

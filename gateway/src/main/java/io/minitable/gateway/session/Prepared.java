@@ -1,6 +1,5 @@
 package io.minitable.gateway.session;
 
-import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.wire.StalePlanException;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
@@ -9,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A prepared statement. It is bound anew for each run, so it follows the catalog and the settings.
+ * A prepared statement. It is bound anew for each run, or {@linkplain KeptPlans kept} while that would make no difference, so it follows the catalog and the settings.
  *
  * @param statement null if the text was empty
  * @param columns null if it returns no rows
@@ -23,8 +22,8 @@ record Prepared(
         int textLength) {
 
     /** The client has been told the columns, and would misread others. */
-    void requireSameColumns(Plan plan) {
-        if (!types(columns).equals(types(plan.columns()))) {
+    void requireSameColumns(@Nullable List<Table.Field> bound) {
+        if (!types(columns).equals(types(bound))) {
             throw new StalePlanException();
         }
     }

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads one logged-in client's messages until it leaves, and recovers from errors as the protocol says. */
-final class Session {
+final class Session implements Shortcut.Ending {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
     private final SessionState state;
@@ -25,6 +25,10 @@ final class Session {
     private final Portals portals;
     private final PreparedStatements prepared;
     private final Conversation conversation;
+    private final Shortcut shortcut;
+
+    /** Whether the last thing sent was that it is ready, outside a transaction block. */
+    private boolean resting;
 
     /** After an error in a pipeline, everything up to its Sync is dropped. */
     private boolean skipping;
@@ -37,8 +41,11 @@ final class Session {
         this.transaction = state.transaction();
         this.portals = new Portals(services.memory());
         this.prepared = new PreparedStatements(services.memory());
+        var plans = new KeptPlans(services, state);
+        var dispatcher = new Dispatcher(services, state, activity, portals, prepared);
         this.conversation = new Conversation(
-                state, portals, prepared, new Dispatcher(services, state, activity, portals, prepared));
+                state, portals, prepared, plans, dispatcher, new WriteSeries(services, state, activity, plans));
+        this.shortcut = new Shortcut(services, state, activity, prepared, plans, dispatcher, conversation, this);
     }
 
     /** Returns when the client says goodbye. What it throws ends the session. */
@@ -71,7 +78,10 @@ final class Session {
                 }
             });
         }
-        Frame frame = state.connection().next();
+        Frame frame = resting
+                ? state.connection().nextUnless(shortcut)
+                : state.connection().next();
+        resting = false;
         state.connection().whileWaiting(activity::check);
         return frame;
     }
@@ -103,7 +113,8 @@ final class Session {
         }
     }
 
-    private void fail(MinitableException cause) {
+    @Override
+    public void fail(MinitableException cause) {
         if (cause.is(SqlState.INTERNAL_ERROR)) {
             LOG.error("A statement of session {} failed", state.processId(), cause);
         }
@@ -118,13 +129,15 @@ final class Session {
     }
 
     /** Ends a query string or a pipeline. */
-    private void ready() {
+    @Override
+    public void ready() {
         skipping = false;
         if (transaction.status() == Transaction.Status.NO_BLOCK) {
             portals.endTransaction(true);
             transaction.commit();
         }
         state.settings().reportChanges(output::parameterStatus);
+        resting = transaction.status() == Transaction.Status.NO_BLOCK;
         output.ready(transaction.status().code());
     }
 }

@@ -1,27 +1,33 @@
 package io.minitable.gateway.session;
 
-import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.catalog.SessionNamespace;
+import io.minitable.gateway.statement.Services;
+import io.minitable.gateway.statement.SessionState;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.write.LoneStatement;
 import io.minitable.gateway.write.LoneWrite;
+import io.minitable.gateway.write.ReadSize;
+import io.minitable.gateway.write.WriteGroup;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.syntax.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the single-row writes that follow each other in a pipeline or a query string together. Their timestamps still
- * rise, and none is applied after one that fails. A statement that needs its row reads it ahead, and its mutation
- * applies only if the row is still the same. Whatever else is left to be run in the ordinary way. One session has one of these.
+ * Sends the single-row writes that follow each other in a pipeline or a query string together, as a {@link WriteGroup}.
+ * Whatever else is left to be run in the ordinary way. One session has one of these.
  */
 final class WriteSeries {
-    static final int MAX_STATEMENTS = 1_000;
-    private static final int MAX_BYTES = 2 << 20;
     private static final int FEWEST_GUESSES = 8;
-    private static final int MAX_GUESSES = 256;
 
     /**
      * A statement that has had no effect yet.
@@ -30,89 +36,93 @@ final class WriteSeries {
      */
     record Candidate(Portal portal, Consumer<String> onDone) {}
 
-    private final Dispatcher dispatcher;
+    private final Services services;
+    private final SessionState session;
+    private final Activity activity;
+    private final KeptPlans plans;
 
-    /** How many rows to read ahead. It starts small, and follows how many guesses held, so that few reads are wasted. */
-    private int maxGuesses = FEWEST_GUESSES;
+    /** How many rows to read ahead from the table that was last written. */
+    private ReadSize readSize = new ReadSize(FEWEST_GUESSES, WriteGroup.MAX_STATEMENTS);
 
-    WriteSeries(Dispatcher dispatcher) {
-        this.dispatcher = dispatcher;
+    private long tableId;
+
+    WriteSeries(Services services, SessionState session, Activity activity, KeptPlans plans) {
+        this.services = services;
+        this.session = session;
+        this.activity = activity;
+        this.plans = plans;
     }
 
     /** Runs some of the first candidates, perhaps none, and returns how many. A null ends the candidates. */
     int run(Supplier<@Nullable Candidate> candidates) {
-        var chain = new LoneWrite.Chain();
-        List<Candidate> members = new ArrayList<>();
-        untilFailure(() -> gather(candidates, chain, members));
-        List<Candidate> ready = new ArrayList<>();
-        untilFailure(() -> awaitGuesses(members, chain.statements(), ready));
-        int done = ready.isEmpty() ? 0 : send(chain, ready);
-        if (chain.statements().stream().anyMatch(LoneWrite::isGuess)) {
-            maxGuesses = Math.clamp(4L * done, FEWEST_GUESSES, MAX_GUESSES);
-        }
-        return done;
-    }
-
-    private static void untilFailure(Runnable step) {
+        var run = new Run();
         try {
-            step.run();
+            run.gather(candidates);
         } catch (MinitableException failure) {
             // Any other error will come up again in that statement's own turn.
             if (failure.is(SqlState.QUERY_CANCELED)) {
                 throw failure;
             }
         }
+        return run.group == null ? 0 : run.group.run(run);
     }
 
-    private void gather(Supplier<@Nullable Candidate> candidates, LoneWrite.Chain chain, List<Candidate> members) {
-        for (int bytes = 0, guesses = 0;
-                members.size() < MAX_STATEMENTS && bytes < MAX_BYTES && guesses < maxGuesses; ) {
-            Candidate candidate = candidates.get();
-            if (candidate == null) {
-                return;
-            }
-            LoneWrite write = dispatcher.asLoneWrite(candidate.portal).orElse(null);
-            if (write == null || !chain.add(write)) {
-                return;
-            }
-            members.add(candidate);
-            bytes += write.sizeBytes();
-            guesses += write.isGuess() ? 1 : 0;
-        }
-    }
+    private final class Run implements WriteGroup.Progress {
+        private final Cancellation cancellation = new Cancellation();
+        private final StatementContext context = new StatementContext(
+                services,
+                session,
+                new SessionNamespace(services, session, services.cluster().catalog(), cancellation).withoutRoutines(),
+                cancellation);
+        private final Duration timeout = session.settings().changeTimeout();
+        private final List<Candidate> members = new ArrayList<>();
+        private final long startNanos = System.nanoTime();
+        private @Nullable WriteGroup group;
 
-    private void awaitGuesses(List<Candidate> members, List<LoneWrite> writes, List<Candidate> ready) {
-        for (int i = 0, bytes = 0; i < members.size() && bytes < MAX_BYTES; i++) {
-            LoneWrite write = writes.get(i);
-            bytes += write.isGuess() ? dispatcher.awaitReady(members.get(i).portal, write) : write.sizeBytes();
-            ready.add(members.get(i));
-        }
-    }
-
-    private int send(LoneWrite.Chain chain, List<Candidate> members) {
-        List<LoneWrite> writes = chain.statements().subList(0, members.size());
-        List<CompletableFuture<WriteResult>> outcomes = chain.send(writes.size());
-        try {
-            for (int i = 0; i < writes.size(); i++) {
-                Optional<String> tag = dispatcher.awaitTag(members.get(i).portal, writes.get(i), outcomes.get(i));
-                if (tag.isEmpty()) {
-                    return i;
+        void gather(Supplier<@Nullable Candidate> candidates) {
+            while (group == null || !group.isFull()) {
+                Candidate candidate = candidates.get();
+                LoneWrite write =
+                        candidate == null ? null : asLoneWrite(candidate.portal).orElse(null);
+                if (candidate == null || write == null || !groupFor(write).add(write)) {
+                    return;
                 }
-                answer(members.get(i), tag.get(), writes.subList(i + 1, writes.size()));
+                members.add(candidate);
             }
-            return writes.size();
-        } finally {
-            // After a cancel, a time limit or a lost client, those that have not left stay unsent.
-            outcomes.forEach(outcome -> outcome.cancel(false));
         }
-    }
 
-    private static void answer(Candidate member, String tag, List<LoneWrite> behind) {
-        try {
-            member.onDone.accept(tag);
-        } catch (RuntimeException failure) {
-            behind.forEach(LoneWrite::markPerhapsWritten);
-            throw failure;
+        private Optional<LoneWrite> asLoneWrite(Portal portal) {
+            if (!(portal.statement() instanceof Statement.Write statement)) {
+                return Optional.empty();
+            }
+            return Optional.ofNullable(portal.prepared())
+                    .flatMap(prepared -> plans.keep(prepared).write())
+                    .flatMap(kept -> kept.with(session, portal.values()))
+                    .or(() -> LoneStatement.of(Binder.bindWrite(statement, context.namespace(), portal.parameters()))
+                            .flatMap(bound -> bound.with(session, List.of())));
+        }
+
+        private WriteGroup groupFor(LoneWrite first) {
+            if (group == null) {
+                if (tableId != first.table().id()) {
+                    tableId = first.table().id();
+                    readSize = new ReadSize(FEWEST_GUESSES, WriteGroup.MAX_STATEMENTS);
+                }
+                group = WriteGroup.of(context, context.source(first.table()), readSize);
+            }
+            return group;
+        }
+
+        @Override
+        public <T> T await(Supplier<T> wait) {
+            return activity.run(cancellation, timeout, wait);
+        }
+
+        @Override
+        public void succeeded(int statement, String tag) {
+            services.meters().statements().increment();
+            services.meters().writeLatency().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            members.get(statement).onDone.accept(tag);
         }
     }
 }

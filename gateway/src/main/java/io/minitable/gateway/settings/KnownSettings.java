@@ -21,6 +21,8 @@ public final class KnownSettings {
     public static final String SUPERUSER = "is_superuser";
     public static final String SEARCH_PATH = "search_path";
     public static final String MIN_MESSAGES = "client_min_messages";
+    public static final String BATCH_ORDER = "minitable.batch_order";
+    public static final String BY_KEY = "by_key";
     static final String MAX_STALENESS = "minitable.max_staleness";
     static final String ON_STALE = "minitable.on_stale";
     static final String MIN_WATERMARK = "minitable.min_watermark";
@@ -66,6 +68,7 @@ public final class KnownSettings {
             Setting.timestamp(READ_AT),
             Setting.fixed(LAST_WATERMARK, ""),
             Setting.flag(ALLOW_LARGE_SCANS, "off"),
+            Setting.oneOf(BATCH_ORDER, "strict", BY_KEY),
             Setting.duration(STATEMENT_TIMEOUT, "5min"),
             Setting.duration(IDLE_TIMEOUT, "1h"),
             Setting.oneOf(ISOLATION, ISOLATION_LEVELS),

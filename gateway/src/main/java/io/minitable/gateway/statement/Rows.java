@@ -1,5 +1,8 @@
 package io.minitable.gateway.statement;
 
+import com.google.protobuf.ByteString;
+import io.minitable.core.Key;
+import io.minitable.core.TableSchema;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -73,5 +76,12 @@ public interface Rows extends AutoCloseable {
         } finally {
             close();
         }
+    }
+
+    /** A stored row as the variables of its table's scan hold it. */
+    static @Nullable Object[] ofScan(TableSchema schema, Key key, ByteString value, long timestamp) {
+        List<@Nullable Object> row = new ArrayList<>(schema.decode(key, value));
+        row.add(timestamp);
+        return row.toArray();
     }
 }

@@ -6,8 +6,12 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A client's socket as its session's thread sees it: blocking, and bounded both ways. */
 public final class Connection {
@@ -19,6 +23,12 @@ public final class Connection {
 
     private static final long CHECK_EVERY_MILLIS = 100;
 
+    /** Answers frames on the socket's thread, in place of a session that is waiting for them. */
+    public interface Shortcut {
+        /** Says whether it has begun on the first frames. If so, it must end with {@link #finishShortcut}. */
+        boolean start();
+    }
+
     private final Channel channel;
     private final FrameDecoder decoder;
     private final MessageMemory memory;
@@ -26,6 +36,12 @@ public final class Connection {
     private final Deque<Frame> frames = new ArrayDeque<>();
     private int queuedBytes;
     private int inUseBytes;
+    private @Nullable Shortcut shortcut;
+
+    /** While a shortcut is under way, the session's thread does nothing. */
+    private boolean lent;
+
+    private boolean wokenWhileLent;
     private boolean released;
     private boolean stopping;
     private volatile boolean authenticated;
@@ -84,22 +100,84 @@ public final class Connection {
     public synchronized Frame next() {
         memory.release(inUseBytes);
         inUseBytes = 0;
-        while (frames.isEmpty()) {
-            if (stopping) {
+        while (lent || frames.isEmpty()) {
+            if (lent) {
+                sleep(0);
+            } else if (stopping) {
                 throw new SqlState("57P01").error("terminating connection because the gateway is shutting down");
+            } else {
+                pause();
             }
-            pause();
         }
-        Frame frame = frames.remove();
+        Frame frame = take();
         inUseBytes = frame.sizeBytes();
+        return frame;
+    }
+
+    /** As {@link #next}, but the frames that arrive meanwhile are offered to the shortcut first. */
+    public synchronized Frame nextUnless(Shortcut offered) {
+        shortcut = offered;
+        try {
+            return next();
+        } finally {
+            shortcut = null;
+        }
+    }
+
+    private Frame take() {
+        Frame frame = frames.remove();
         queuedBytes -= frame.sizeBytes() + FRAME_OVERHEAD_BYTES;
         channel.config().setAutoRead(queuedBytes < MAX_QUEUED_BYTES);
         return frame;
     }
 
+    /** Hands on the frames that have been received. */
+    synchronized void deliver() {
+        if (lent || frames.isEmpty()) {
+            return;
+        }
+        lent = shortcut != null && !stopping && channel.isWritable() && shortcut.start();
+        if (!lent) {
+            leaveToSession();
+        }
+    }
+
+    /** Runs the end of a shortcut on the socket's thread. That says how many frames it answered, and none leaves them to the session. */
+    public void finishShortcut(IntSupplier finish) {
+        channel.eventLoop().execute(() -> giveBack(finish));
+    }
+
+    private synchronized void giveBack(IntSupplier finish) {
+        int answered = 0;
+        try {
+            answered = finish.getAsInt();
+            for (int i = 0; i < answered; i++) {
+                memory.release(take().sizeBytes());
+            }
+        } finally {
+            lent = false;
+            if (answered == 0 || wokenWhileLent) {
+                wokenWhileLent = false;
+                leaveToSession();
+            }
+        }
+        deliver();
+    }
+
+    private void leaveToSession() {
+        if (!frames.isEmpty()) {
+            shortcut = null;
+        }
+        notifyAll();
+    }
+
     /** The first of the frames that have arrived, which stay for {@link #next} to take. */
     public synchronized List<Frame> peek(int maxFrames) {
-        return frames.stream().limit(maxFrames).toList();
+        List<Frame> first = new ArrayList<>(Math.min(maxFrames, frames.size()));
+        for (Iterator<Frame> waiting = frames.iterator(); waiting.hasNext() && first.size() < maxFrames; ) {
+            first.add(waiting.next());
+        }
+        return first;
     }
 
     synchronized void received(Frame frame) {
@@ -115,16 +193,17 @@ public final class Connection {
     /** Makes {@link #next} fail instead of waiting. */
     public synchronized void stopReading() {
         stopping = true;
-        notifyAll();
+        wake();
     }
 
     public synchronized void wake() {
+        wokenWhileLent = lent;
         notifyAll();
     }
 
     private void send(ByteBuf bytes, boolean awaitRoom) {
         channel.writeAndFlush(bytes);
-        if (awaitRoom && !channel.isWritable()) {
+        if (awaitRoom && !channel.isWritable() && !channel.eventLoop().inEventLoop()) {
             awaitWritable();
         }
     }
@@ -135,14 +214,18 @@ public final class Connection {
         }
     }
 
-    @SuppressWarnings("WaitNotInLoop") // Both callers loop.
     private synchronized void pause() {
         if (!channel.isActive()) {
             throw new Disconnected();
         }
         whileWaiting.run();
+        sleep(polls ? CHECK_EVERY_MILLIS : 0);
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // All callers loop.
+    private synchronized void sleep(long millis) {
         try {
-            wait(polls ? CHECK_EVERY_MILLIS : 0);
+            wait(millis);
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new Disconnected();

@@ -117,7 +117,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        connection.wake();
+        connection.deliver();
     }
 
     @Override

@@ -23,6 +23,11 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
         return new Change(write, ByteString.EMPTY, ByteString.EMPTY, 0);
     }
 
+    /** Stands for the change that the key's row will call for, once it is read. */
+    static Change toRead(Key key) {
+        return of(Mutation.Kind.UPDATE, key, ByteString.EMPTY, 0);
+    }
+
     Key key() {
         return write.key();
     }

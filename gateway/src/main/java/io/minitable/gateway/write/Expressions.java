@@ -1,8 +1,5 @@
 package io.minitable.gateway.write;
 
-import com.google.protobuf.ByteString;
-import io.minitable.core.Key;
-import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
@@ -13,8 +10,9 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a write's expressions over rows that the gateway holds. */
@@ -25,6 +23,7 @@ final class Expressions {
     static List<@Nullable Object[]> evaluate(
             StatementContext context,
             BoundWrite write,
+            Supplier<Optional<RowExpressions>> compiled,
             List<Scalar.Variable> inputs,
             List<@Nullable Object[]> rows,
             Scalar condition,
@@ -32,19 +31,16 @@ final class Expressions {
         if (rows.isEmpty()) {
             return rows;
         }
-        return RowExpressions.of(inputs, condition, outputs, write.variables())
-                .flatMap(expressions -> expressions.over(rows))
-                .orElseGet(() -> {
-                    Relation held =
-                            new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
-                    // Constants stay here. They differ from one statement to the next, and no plan could be used twice.
-                    List<Scalar> unknown = outputs.stream()
-                            .filter(output -> !RowExpressions.isLiteral(output))
-                            .toList();
-                    return Rows.map(
-                            select(context, write, held, condition, unknown).toList(),
-                            computed -> RowExpressions.withConstants(outputs, computed));
-                });
+        return compiled.get().flatMap(expressions -> expressions.over(rows)).orElseGet(() -> {
+            Relation held = new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
+            // Constants stay here. They differ from one statement to the next, and no plan could be used twice.
+            List<Scalar> unknown = outputs.stream()
+                    .filter(output -> !RowExpressions.isLiteral(output))
+                    .toList();
+            return Rows.map(
+                    select(context, write, held, condition, unknown).toList(),
+                    computed -> RowExpressions.withConstants(outputs, computed));
+        });
     }
 
     static Rows select(
@@ -55,12 +51,5 @@ final class Expressions {
         Relation kept = condition.equals(Scalar.Constant.TRUE) ? source : new Relation.Filter(source, condition);
         return context.compute(
                 new BoundQuery(new Relation.Project(kept, bindings), write.parameterTypes(), write.variables()));
-    }
-
-    /** A row as the variables of the target's scan hold it. */
-    static @Nullable Object[] targetRow(TableSchema schema, Key key, ByteString value, long timestamp) {
-        List<@Nullable Object> row = new ArrayList<>(schema.decode(key, value));
-        row.add(timestamp);
-        return row.toArray();
     }
 }

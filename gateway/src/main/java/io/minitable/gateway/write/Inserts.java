@@ -6,19 +6,15 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.gateway.write.LoneChange.Miss;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
-import io.minitable.sql.execute.RowExpressions;
-import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,33 +53,8 @@ final class Inserts {
         }
     }
 
-    /** The one change that the statement comes to, if it has one row of constants. */
-    Optional<LoneChange> loneChange() {
-        if (insert.source() instanceof Relation.Values values && values.rows().size() > 1) {
-            return Optional.empty();
-        }
-        BoundWrite.OnConflict conflict = insert.onConflict();
-        return RowExpressions.constantRows(insert.source(), write.variables()).flatMap(rows -> {
-            List<@Nullable Object> row = Arrays.asList(rows.getFirst());
-            Change insertion = NewRows.insertion(schema, row);
-            if (conflict == null || conflict.assignments().isEmpty()) {
-                return Optional.of(LoneChange.known(insertion, conflict == null ? Miss.STOPS : Miss.CHANGES_NO_ROW));
-            }
-            Change merge = onlyCopies(conflict) ? merge(insertion.key(), row, conflict.assignments()) : null;
-            return merge != null
-                    ? Optional.of(LoneChange.known(merge, Miss.IMPOSSIBLE))
-                    : LoneChange.guessed(
-                            fromRows(conflict),
-                            insertion.withProposed(insertion.write().value()));
-        });
-    }
-
-    private RowChanges fromRows(BoundWrite.OnConflict conflict) {
-        return new RowChanges(context, write, conflict.condition(), conflict.assignments(), conflict.excluded());
-    }
-
     /** Whether DO UPDATE always sets columns to just what was proposed for them. */
-    private static boolean onlyCopies(BoundWrite.OnConflict conflict) {
+    static boolean onlyCopies(BoundWrite.OnConflict conflict) {
         return conflict.condition().equals(Scalar.Constant.TRUE)
                 && conflict.assignments().stream()
                         .allMatch(
@@ -91,14 +62,15 @@ final class Inserts {
     }
 
     private long upsert(BoundWrite.OnConflict conflict, Spool changes) {
-        RowChanges fromRows = fromRows(conflict);
-        boolean onlyCopies = !fromRows.needsImage() && onlyCopies(conflict);
+        RowRule rule = RowRule.of(write, conflict);
+        var fromRows = new RowChanges(context, context.source(write.table()), rule);
+        boolean onlyCopies = !rule.needsImage() && onlyCopies(conflict);
         try (Spool toRead = new Spool(context.services().spools());
                 SeenKeys keys = new SeenKeys(context.services().memory())) {
             forEachRow(row -> {
                 Change insertion = NewRows.insertion(schema, row);
                 remember(insertion.key(), keys);
-                Change merge = onlyCopies ? merge(insertion.key(), row, conflict.assignments()) : null;
+                Change merge = onlyCopies ? merge(schema, insertion.key(), row, conflict.assignments()) : null;
                 (merge == null ? toRead : changes)
                         .add(
                                 merge == null
@@ -114,7 +86,8 @@ final class Inserts {
      * One mutation that is right whether or not the row exists, if there is one. The columns that are not assigned are
      * left out of it, so a new row reads them as their defaults, which must be what was proposed.
      */
-    private @Nullable Change merge(Key key, List<@Nullable Object> row, List<BoundWrite.Assignment> assignments) {
+    static @Nullable Change merge(
+            TableSchema schema, Key key, List<@Nullable Object> row, List<BoundWrite.Assignment> assignments) {
         Map<Integer, @Nullable Object> assigned = new HashMap<>();
         assignments.forEach(assignment -> assigned.put(assignment.column(), row.get(assignment.column())));
         for (int position : schema.valueColumns()) {

@@ -1,104 +1,133 @@
 package io.minitable.gateway.write;
 
-import io.minitable.client.Table;
-import io.minitable.client.Write;
+import com.google.protobuf.ByteString;
+import io.minitable.client.Row;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.gateway.write.LoneChange.Miss;
-import java.util.ArrayList;
-import java.util.HashSet;
+import io.minitable.protocol.Mutation;
+import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.tree.Table;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A checked statement that comes to one mutation, and returns no row. So it can be sent before the statements ahead of it
- * have been answered.
+ * One execution of a {@link LoneStatement}, checked, which comes to one mutation. So it can be sent before the statements
+ * ahead of it have been answered.
  */
 public final class LoneWrite {
-    private final StatementContext context;
-    private final Table table;
-    private final LoneChange change;
-    private final String tagPrefix;
-
-    LoneWrite(StatementContext context, Table table, LoneChange change, String tagPrefix) {
-        this.context = context;
-        this.table = table;
-        this.change = change;
-        this.tagPrefix = tagPrefix;
+    /** What it means if the mutation's condition does not hold. */
+    enum Miss {
+        IMPOSSIBLE,
+        /** The statement has succeeded, with a count of 0. */
+        CHANGES_NO_ROW,
+        /** Its key exists already, or the row that it was made from has changed. */
+        STOPS
     }
 
-    /** Statements that can be sent together. */
-    public static final class Chain {
-        private final List<LoneWrite> statements = new ArrayList<>();
-        private final Set<Key> keys = new HashSet<>();
-        private Miss miss = Miss.IMPOSSIBLE;
+    private final BoundWrite write;
+    private final Change wanted;
+    private final Miss miss;
+    private final @Nullable RowRule rule;
+    private final List<@Nullable Object> values;
 
-        /** Adds the statement, unless it has to wait until these have been answered. */
-        public boolean add(LoneWrite next) {
-            LoneChange change = next.change;
-            if ((!statements.isEmpty() && statements.getFirst().table.id() != next.table.id())
-                    || (miss != Miss.IMPOSSIBLE && change.miss() != Miss.IMPOSSIBLE && change.miss() != miss)
-                    || (!keys.add(change.key()) && change.isGuess())) {
-                return false;
-            }
-            miss = miss == Miss.IMPOSSIBLE ? change.miss() : miss;
-            return statements.add(next);
-        }
+    private LoneWrite(
+            BoundWrite write, Change wanted, Miss miss, @Nullable RowRule rule, List<@Nullable Object> values) {
+        this.write = write;
+        this.wanted = wanted;
+        this.miss = miss;
+        this.rule = rule;
+        this.values = values;
+    }
 
-        public List<LoneWrite> statements() {
-            return statements;
-        }
+    static LoneWrite known(BoundWrite write, Change change, Miss miss) {
+        return new LoneWrite(write, change, miss, null, List.of());
+    }
 
-        /** Sends the first statements, so that none is applied after one that fails. They must all be ready. */
-        public List<CompletableFuture<WriteResult>> send(int count) {
-            Table table = statements.getFirst().table;
-            List<Write> writes = statements.subList(0, count).stream()
-                    .map(each -> each.change.change().get().write())
-                    .toList();
-            return miss == Miss.STOPS ? table.writeUntilMiss(writes) : table.writeInOrder(writes);
-        }
+    static Optional<LoneWrite> guessed(BoundWrite write, Change wanted, RowRule rule, List<@Nullable Object> values) {
+        return rule.needsNoEngine()
+                ? Optional.of(new LoneWrite(write, wanted, Miss.STOPS, rule, values))
+                : Optional.empty();
+    }
+
+    public Table.Stored table() {
+        return write.table();
+    }
+
+    Key key() {
+        return wanted.key();
+    }
+
+    Miss miss() {
+        return miss;
     }
 
     /** Whether its mutation is made from a row that was read ahead, and applies only if that row has not changed. */
-    public boolean isGuess() {
-        return change.isGuess();
+    boolean isGuess() {
+        return rule != null;
     }
 
-    /** Waits for the row that a guess is made from, and gives the mutation's size. Fails as the statement would on that row. */
-    public int awaitReady() {
-        return change.change().get().sizeBytes();
-    }
-
-    /** For when the session fails before it learns the outcome: its error must not say that nothing was written. */
-    public void markPerhapsWritten() {
-        context.markWritten();
-    }
-
-    public int sizeBytes() {
-        return change.sizeBytes();
+    int sizeBytes() {
+        return wanted.sizeBytes();
     }
 
     /**
-     * Waits for the outcome, and gives the command tag. If there is none, neither this statement nor any behind it has
-     * written anything, and running it in the ordinary way will name the duplicate key, read the newer row or find the truncated table.
+     * The mutation. A guess is made from the stored row, and fails as the statement would on that row. If the statement
+     * leaves the row alone, it is a check that the row is still the same.
      */
-    public Optional<String> awaitTag(CompletableFuture<WriteResult> outcome) {
+    Change change(StatementContext context, Optional<Row> stored) {
+        if (rule == null) {
+            return wanted;
+        }
+        Optional<Change> change = stored.isEmpty()
+                ? rule.ifAbsent(wanted)
+                : rule
+                        .changes(
+                                context,
+                                List.<@Nullable Object[]>of(rule.input(stored.get(), wanted.proposed(), values)))
+                        .stream()
+                        .findFirst();
+        return change.orElseGet(() -> Change.of(
+                Mutation.Kind.CHECK,
+                key(),
+                ByteString.EMPTY,
+                stored.map(Row::commitTimestamp).orElse(0L)));
+    }
+
+    /** Sends the mutation by itself, if that needs neither a read nor a wait for room. */
+    public Optional<CompletableFuture<WriteResult>> trySend(StatementContext context) {
+        return isGuess() ? Optional.empty() : context.source(table()).tryWrite(wanted.write());
+    }
+
+    /** As the other {@link #awaitTag}, after {@link #trySend}. */
+    public Optional<String> awaitTag(StatementContext context, CompletableFuture<WriteResult> outcome) {
+        return awaitTag(context, wanted, outcome);
+    }
+
+    /**
+     * Waits for the outcome, and gives the command tag. If there is none, the statement has written nothing, and running it
+     * in the ordinary way will name the duplicate key, read the newer row or find the truncated table.
+     */
+    Optional<String> awaitTag(StatementContext context, Change sent, CompletableFuture<WriteResult> outcome) {
         try {
-            long rows = new Sender(context, table, Sender.Revision.DROP, _ -> {})
-                    .awaitSent(change.change().get(), outcome);
-            return !outcome.join().applied() && change.miss() == Miss.STOPS
+            Outcomes outcomes = Outcomes.await(context, List.of(sent), List.of(outcome));
+            outcomes.requireNoRefusal();
+            return !outcomes.missed().isEmpty() && miss == Miss.STOPS
                     ? Optional.empty()
-                    : Optional.of(tagPrefix + rows);
+                    : Optional.of(tag(outcomes.written().size()));
         } catch (MinitableException refusal) {
             if (refusal.is(SqlState.UNDEFINED_TABLE)) {
                 return Optional.empty();
             }
             throw refusal;
         }
+    }
+
+    String tag(int rows) {
+        return Writes.tag(write, rows);
     }
 }

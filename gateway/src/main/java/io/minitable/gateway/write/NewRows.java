@@ -40,7 +40,7 @@ public final class NewRows implements AutoCloseable {
     public void add(Write encoded) {
         Change change = Change.of(encoded);
         if (!keys.add(change.key())) {
-            throw duplicate(change.key());
+            throw duplicate(context, table, change.key());
         }
         spool.add(change);
     }
@@ -53,7 +53,7 @@ public final class NewRows implements AutoCloseable {
 
     long write(Consumer<Change> onWritten) {
         Sender.Revision refuse = missed -> {
-            throw duplicate(missed.getFirst().key());
+            throw duplicate(context, table, missed.getFirst().key());
         };
         return new Sender(context, context.source(table), refuse, onWritten).sendAll(spool::takeBatch);
     }
@@ -62,7 +62,7 @@ public final class NewRows implements AutoCloseable {
         return Change.of(Mutation.Kind.INSERT, schema.keyOf(row), schema.valueOf(row), 0);
     }
 
-    private MinitableException duplicate(Key key) {
+    static MinitableException duplicate(StatementContext context, Table.Stored table, Key key) {
         TableSchema schema = table.schema();
         List<Object> values = key.values(schema.keyTypes());
         StringJoiner names = new StringJoiner(", ");

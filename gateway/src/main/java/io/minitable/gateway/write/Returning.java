@@ -4,6 +4,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import java.util.Collection;
@@ -55,11 +56,17 @@ final class Returning implements Rows {
         }
         List<@Nullable Object[]> rows = Rows.map(
                 written.takeBatch(),
-                change -> Expressions.targetRow(
-                        write.table().schema(), change.key(), change.returnedRow(), change.timestamp()));
+                change -> Rows.ofScan(write.table().schema(), change.key(), change.returnedRow(), change.timestamp()));
         List<Scalar> outputs = write.returning().stream().map(Binding::value).toList();
-        batch = Rows.of(
-                Expressions.evaluate(context, write, write.target().columns(), rows, Scalar.Constant.TRUE, outputs));
+        List<Scalar.Variable> inputs = write.target().columns();
+        batch = Rows.of(Expressions.evaluate(
+                context,
+                write,
+                () -> RowExpressions.of(inputs, Scalar.Constant.TRUE, outputs, write.variables()),
+                inputs,
+                rows,
+                Scalar.Constant.TRUE,
+                outputs));
         return batch.next();
     }
 

@@ -5,9 +5,7 @@ import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.protocol.Mutation;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +13,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Sends a statement's changes to the tablets, and keeps exact account of what was written. */
 final class Sender {
@@ -63,15 +60,11 @@ final class Sender {
             return written;
         } catch (RuntimeException failure) {
             // An error may say that nothing was written only once every outcome is known.
-            flights.forEach(flight -> account(flight, new ArrayList<>(), new ArrayList<>()));
+            if (!MinitableException.from(failure).is(SqlState.OUTCOME_UNKNOWN)) {
+                flights.forEach(this::account);
+            }
             throw failure;
         }
-    }
-
-    /** Accounts for a change that the caller has sent, and returns the number of rows written. */
-    long awaitSent(Change change, CompletableFuture<WriteResult> outcome) {
-        settle(new Flight(List.of(change), List.of(outcome)));
-        return written;
     }
 
     private Flight launch(List<Change> changes) {
@@ -82,69 +75,34 @@ final class Sender {
 
     private void settle(Flight first) {
         Flight flight = first;
-        for (int round = 1; round <= MAX_ROUNDS; round++) {
-            List<Change> done = new ArrayList<>();
-            List<Change> missed = new ArrayList<>();
-            MinitableException refusal = account(flight, done, missed);
-            if (refusal != null) {
-                throw refusal;
-            }
-            done.forEach(onWritten);
-            if (missed.isEmpty()) {
+        for (int round = 1; !flight.changes().isEmpty(); round++) {
+            Outcomes outcomes = account(flight);
+            outcomes.requireNoRefusal();
+            outcomes.written().forEach(onWritten);
+            if (outcomes.missed().isEmpty()) {
                 return;
             }
-            if (round > 2) {
-                LockSupport.parkNanos(
-                        ThreadLocalRandom.current().nextLong(Math.min(round * 500_000L, MAX_PAUSE_NANOS)));
-            }
-            List<Change> revised = revision.revise(missed);
-            if (round == MAX_ROUNDS && !revised.isEmpty()) {
-                throw SqlState.OVERLOADED.error(
-                        "other writes to the same row came first " + MAX_ROUNDS + " times", "Try again.");
-            }
+            giveWay(round);
+            List<Change> revised = revision.revise(outcomes.missed());
             context.services().meters().rowsRetried().increment(revised.size());
             flight = launch(revised);
         }
     }
 
-    /** Waits for all the outcomes, sorts the changes by them and returns a refusal, if any. Throws only 40003. */
-    private @Nullable MinitableException account(Flight flight, List<Change> done, List<Change> missed) {
-        awaitAll(flight);
-        MinitableException refusal = null;
-        for (int i = 0; i < flight.changes().size(); i++) {
-            CompletableFuture<WriteResult> outcome = flight.outcomes().get(i);
-            if (outcome.isCompletedExceptionally()) {
-                refusal = MinitableException.from(outcome.exceptionNow());
-                if (refusal.is(SqlState.OUTCOME_UNKNOWN)) {
-                    throw unknown(refusal);
-                }
-            } else if (!outcome.resultNow().applied()) {
-                missed.add(flight.changes().get(i));
-            } else if (flight.changes().get(i).write().kind() != Mutation.Kind.CHECK) {
-                context.markWritten();
-
-                done.add(flight.changes().get(i).committedAt(outcome.resultNow().commitTimestamp()));
-            }
-        }
-        written += done.size();
-        context.services().meters().rowsWritten().increment(done.size());
-        return refusal;
+    private Outcomes account(Flight flight) {
+        Outcomes outcomes = Outcomes.await(context, flight.changes(), flight.outcomes());
+        written += outcomes.written().size();
+        return outcomes;
     }
 
-    private void awaitAll(Flight flight) {
-        try {
-            context.cancellation()
-                    .await(CompletableFuture.allOf(flight.outcomes().toArray(CompletableFuture<?>[]::new))
-                            .handle((all, failure) -> true));
-        } catch (MinitableException cancelled) {
-            throw unknown(SqlState.OUTCOME_UNKNOWN.error(
-                    "rows that were sent may still be written: " + cancelled.getMessage()));
+    /** Lets the writers that came first finish, before one more round. Fails once they have come first too often. */
+    static void giveWay(int round) {
+        if (round == MAX_ROUNDS) {
+            throw SqlState.OVERLOADED.error(
+                    "other writes to the same row came first " + MAX_ROUNDS + " times", "Try again.");
         }
-    }
-
-    private MinitableException unknown(MinitableException error) {
-        flights.clear();
-        context.markWritten();
-        return error;
+        if (round > 2) {
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(Math.min(round * 500_000L, MAX_PAUSE_NANOS)));
+        }
     }
 }

@@ -23,6 +23,11 @@ public final class Cancellation {
         }
     }
 
+    /** Runs the action, which must not block, once the statement is cancelled. */
+    public void onCancel(Runnable action) {
+        var _ = reason.thenRun(action);
+    }
+
     /** Throws the reason if the statement was cancelled. */
     public void check() {
         if (reason.isDone()) {

@@ -1,0 +1,132 @@
+package io.minitable.gateway.session;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.gateway.catalog.SessionNamespace;
+import io.minitable.gateway.settings.SessionSettings;
+import io.minitable.gateway.statement.KeyRead;
+import io.minitable.gateway.statement.Plan;
+import io.minitable.gateway.statement.Services;
+import io.minitable.gateway.statement.SessionState;
+import io.minitable.gateway.write.LoneStatement;
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.bind.Routine;
+import io.minitable.sql.execute.ReadSettings;
+import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.syntax.Name;
+import io.minitable.sql.syntax.Query;
+import io.minitable.sql.syntax.Statement;
+import io.minitable.sql.tree.Table;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's prepared statements for one row by its key, bound once for all their executions. They are kept until the catalog
+ * or a setting changes. A statement whose binding looks at the time or calls a routine is not kept.
+ */
+final class KeptPlans {
+    private static final int MAX_PLANS = 64;
+    private static final int MAX_TEXT_LENGTH = 16 << 10;
+
+    /** Has neither if the statement is of another kind. */
+    record Kept(Optional<LoneStatement> write, Optional<KeyRead> read) {
+        static final Kept NOTHING = new Kept(Optional.empty(), Optional.empty());
+    }
+
+    private final Services services;
+    private final SessionState session;
+    private final IdentityHashMap<Prepared, Kept> plans = new IdentityHashMap<>();
+    private long catalogVersion;
+    private SessionSettings.@Nullable Snapshot settings;
+
+    KeptPlans(Services services, SessionState session) {
+        this.services = services;
+        this.session = session;
+    }
+
+    /** What is kept already. It binds nothing. */
+    Kept find(Prepared statement) {
+        dropIfStale(services.cluster().catalog());
+        return plans.getOrDefault(statement, Kept.NOTHING);
+    }
+
+    Kept keep(Prepared statement) {
+        Catalog catalog = services.cluster().catalog();
+        dropIfStale(catalog);
+        if (plans.size() == MAX_PLANS && !plans.containsKey(statement)) {
+            plans.clear();
+        }
+        return plans.computeIfAbsent(statement, _ -> bind(statement, catalog));
+    }
+
+    private void dropIfStale(Catalog catalog) {
+        if (catalog.version() != catalogVersion
+                || !session.settings().snapshot().equals(settings)) {
+            plans.clear();
+            catalogVersion = catalog.version();
+            settings = session.settings().snapshot();
+        }
+    }
+
+    private Kept bind(Prepared prepared, Catalog catalog) {
+        if (prepared.textLength() > MAX_TEXT_LENGTH) {
+            return Kept.NOTHING;
+        }
+        Namespace namespace = new Timeless(new SessionNamespace(services, session, catalog, new Cancellation()));
+        Parameters parameters = Parameters.toDescribe(prepared.parameterTypes());
+        ReadSettings reads = session.settings().reads();
+        try {
+            if (prepared.statement() instanceof Statement.Write write && prepared.columns() == null) {
+                return new Kept(LoneStatement.of(Binder.bindWrite(write, namespace, parameters)), Optional.empty());
+            }
+            if (prepared.statement() instanceof Query query
+                    && reads.sample() == null
+                    && reads.readAt().isEmpty()) {
+                BoundQuery bound = Binder.bindQuery(query, namespace, parameters);
+                prepared.requireSameColumns(Plan.fields(bound.relation().columns()));
+                return new Kept(Optional.empty(), KeyRead.of(bound));
+            }
+            return Kept.NOTHING;
+        } catch (MinitableException _) {
+            // The ordinary way meets the error again, if it is one.
+            return Kept.NOTHING;
+        }
+    }
+
+    /** Users' tables, and nothing that can differ from one execution to the next. */
+    private record Timeless(Namespace names) implements Namespace {
+        @Override
+        public Optional<Table> table(Name name) {
+            return names.table(name).filter(Table.Stored.class::isInstance);
+        }
+
+        @Override
+        public Optional<ViewDescriptor> view(Name name) {
+            return names.view(name);
+        }
+
+        @Override
+        public List<Routine> routines(Name name) {
+            return List.of();
+        }
+
+        @Override
+        public ZoneId timeZone() {
+            return names.timeZone();
+        }
+
+        @Override
+        public Instant now() {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error("a plan that is kept cannot depend on the time");
+        }
+    }
+}

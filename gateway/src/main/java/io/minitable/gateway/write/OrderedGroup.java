@@ -1,0 +1,95 @@
+package io.minitable.gateway.write;
+
+import io.minitable.client.Row;
+import io.minitable.client.Table;
+import io.minitable.client.Write;
+import io.minitable.client.WriteResult;
+import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.write.LoneWrite.Miss;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Statements whose timestamps rise, and of which none is applied after one that fails. Those in a row for one tablet share a
+ * commit. A guess that misses ends the group.
+ */
+final class OrderedGroup extends WriteGroup {
+    private final Set<Key> keys = new HashSet<>();
+    private Miss miss = Miss.IMPOSSIBLE;
+
+    OrderedGroup(StatementContext context, Table table, ReadSize readSize) {
+        super(context, table, readSize);
+    }
+
+    @Override
+    boolean takes(LoneWrite next) {
+        if ((miss != Miss.IMPOSSIBLE && next.miss() != Miss.IMPOSSIBLE && next.miss() != miss)
+                || (!keys.add(next.key()) && next.isGuess())) {
+            return false;
+        }
+        miss = miss == Miss.IMPOSSIBLE ? next.miss() : miss;
+        return true;
+    }
+
+    @Override
+    public int run(Progress progress) {
+        List<Change> changes = changes(progress);
+        List<Write> writes = changes.stream().map(Change::write).toList();
+        List<CompletableFuture<WriteResult>> outcomes =
+                miss == Miss.STOPS ? table.writeUntilMiss(writes) : table.writeInOrder(writes);
+        try {
+            for (int i = 0; i < changes.size(); i++) {
+                int index = i;
+                Optional<String> tag = progress.await(
+                        () -> statements.get(index).awaitTag(context, changes.get(index), outcomes.get(index)));
+                if (tag.isEmpty()) {
+                    readSize.noteWaste(index);
+                    return index;
+                }
+                answer(progress, index, tag.get(), index + 1 < changes.size());
+            }
+            return changes.size();
+        } finally {
+            // After a cancel, a time limit or a lost client, those that have not left stay unsent.
+            outcomes.forEach(outcome -> outcome.cancel(false));
+        }
+    }
+
+    /** The mutations of the first statements, up to one that fails. Its error will come up again in its own turn. */
+    private List<Change> changes(Progress progress) {
+        List<Change> changes = new ArrayList<>(statements.size());
+        try {
+            List<Optional<Row>> stored = readAhead(statements, progress);
+            progress.await(() -> {
+                for (int i = 0, bytes = 0; i < statements.size() && bytes < MAX_BYTES; i++) {
+                    changes.add(statements.get(i).change(context, stored.get(i)));
+                    bytes += changes.getLast().sizeBytes();
+                }
+                return changes;
+            });
+        } catch (MinitableException failure) {
+            if (failure.is(SqlState.QUERY_CANCELED)) {
+                throw failure;
+            }
+        }
+        return changes;
+    }
+
+    private void answer(Progress progress, int statement, String tag, boolean othersWereSent) {
+        try {
+            progress.succeeded(statement, tag);
+        } catch (RuntimeException failure) {
+            if (othersWereSent) {
+                context.markWritten();
+            }
+            throw failure;
+        }
+    }
+}

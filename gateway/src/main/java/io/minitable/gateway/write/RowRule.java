@@ -1,0 +1,203 @@
+package io.minitable.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import io.minitable.client.Row;
+import io.minitable.core.Key;
+import io.minitable.core.TableSchema;
+import io.minitable.gateway.statement.Arguments;
+import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.Mutation;
+import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.execute.RowExpressions;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an UPDATE, a DELETE or an ON CONFLICT DO UPDATE does to one row. For one thread at a time. */
+final class RowRule {
+    private final BoundWrite write;
+    private final TableSchema schema;
+    private final List<Scalar> conditions;
+    private final List<BoundWrite.Assignment> assignments;
+    private final List<Scalar.Variable> excluded;
+    private final boolean needsImage;
+
+    /** The columns that a change is made from. Its computed row holds them, the timestamp, and the assigned values. */
+    private final List<Integer> keptColumns;
+
+    /** The stored row, the proposed one, and then the parameters that {@link #used} lists. */
+    private final List<Scalar.Variable> inputs;
+
+    private final Map<Scalar.Parameter, Scalar.Variable> used = new LinkedHashMap<>();
+    private final Scalar condition;
+    private final List<Scalar> outputs = new ArrayList<>();
+    private final Supplier<Optional<RowExpressions>> compiled;
+
+    /** {@code excluded} is empty except for an INSERT. */
+    RowRule(
+            BoundWrite write,
+            List<Scalar> conditions,
+            List<BoundWrite.Assignment> assignments,
+            List<Scalar.Variable> excluded) {
+        this.write = write;
+        this.schema = write.table().schema();
+        this.conditions = conditions;
+        this.assignments = assignments;
+        this.excluded = excluded;
+        this.needsImage = !Returning.needsOnly(
+                write, assignments.stream().map(BoundWrite.Assignment::column).toList());
+        this.keptColumns =
+                needsImage ? IntStream.range(0, schema.columns().size()).boxed().toList() : schema.keyColumns();
+        UnaryOperator<Scalar> asInput = part -> part instanceof Scalar.Parameter parameter
+                ? used.computeIfAbsent(parameter, _ -> write.variables().create("parameter", parameter.type()))
+                : part;
+        this.condition = Trees.replace(Scalars.and(conditions), asInput);
+        keptColumns.forEach(column -> outputs.add(write.target().columns().get(column)));
+        outputs.add(write.target().columns().getLast());
+        assignments.forEach(assignment -> outputs.add(Trees.replace(assignment.value(), asInput)));
+        this.inputs = Stream.of(write.target().columns(), excluded, used.values())
+                .flatMap(Collection::stream)
+                .toList();
+        this.compiled = Suppliers.memoize(() -> RowExpressions.of(inputs, condition, outputs, write.variables()));
+    }
+
+    static RowRule of(BoundWrite write, BoundWrite.OnConflict conflict) {
+        return new RowRule(write, List.of(conflict.condition()), conflict.assignments(), conflict.excluded());
+    }
+
+    /** Whether a change has to be made from the whole row, for the sake of RETURNING. */
+    boolean needsImage() {
+        return needsImage;
+    }
+
+    /** Whether the gateway can compute changes by itself, as long as they raise no error. */
+    boolean needsNoEngine() {
+        return Arguments.isSelfContained(condition)
+                && outputs.stream().allMatch(Arguments::isSelfContained)
+                && compiled.get().isPresent();
+    }
+
+    /** Scans the table for the rows that meet the condition. */
+    void scan(StatementContext context, Consumer<Change> sink) {
+        try (Rows rows = Expressions.select(context, write, write.target(), condition, outputs)) {
+            for (@Nullable Object[] row = rows.next(); row != null; row = rows.next()) {
+                sink.accept(change(row));
+            }
+        }
+    }
+
+    /** What {@link #changes} takes for a stored row. */
+    @Nullable
+    Object[] input(Row stored, ByteString proposed, List<@Nullable Object> values) {
+        @Nullable Object[] target = Rows.ofScan(schema, stored.key(), stored.value(), stored.commitTimestamp());
+        @Nullable Object[] row = Arrays.copyOf(target, inputs.size());
+        int next = target.length;
+        if (!excluded.isEmpty()) {
+            for (Object value : schema.decode(stored.key(), proposed)) {
+                row[next++] = value;
+            }
+        }
+        for (Scalar.Parameter parameter : used.keySet()) {
+            row[next++] = values.get(parameter.number() - 1);
+        }
+        return row;
+    }
+
+    /** The changes to those of the rows that meet the condition. Each applies only if its row is still the same. */
+    List<Change> changes(StatementContext context, List<@Nullable Object[]> rows) {
+        List<Change> changes = new ArrayList<>(rows.size());
+        for (@Nullable
+        Object[] computed : Expressions.evaluate(context, write, compiled, inputs, rows, condition, outputs)) {
+            changes.add(change(computed));
+        }
+        return changes;
+    }
+
+    /** The change if the key has no row. */
+    Optional<Change> ifAbsent(Change wanted) {
+        return excluded.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Change.of(Mutation.Kind.INSERT, wanted.key(), wanted.proposed(), 0)
+                        .withProposed(wanted.proposed()));
+    }
+
+    private Change change(@Nullable Object[] computed) {
+        List<@Nullable Object> row =
+                Arrays.asList(new @Nullable Object[schema.columns().size()]);
+        int next = 0;
+        for (int column : keptColumns) {
+            row.set(column, computed[next++]);
+        }
+        long timestamp = (Long) requireNonNull(computed[next++]);
+        Map<Integer, @Nullable Object> assigned = new HashMap<>();
+        for (BoundWrite.Assignment assignment : assignments) {
+            assigned.put(assignment.column(), computed[next++]);
+        }
+        Change change = change(schema.keyOf(row), assigned, timestamp);
+        assigned.forEach(row::set);
+        return needsImage ? change.withImage(schema.valueOf(row)) : change;
+    }
+
+    /** A timestamp of 0 sets no condition. */
+    private Change change(Key key, Map<Integer, @Nullable Object> assigned, long ifTimestamp) {
+        return write.action() instanceof BoundWrite.Delete
+                ? Change.of(Mutation.Kind.DELETE, key, ByteString.EMPTY, ifTimestamp)
+                : Change.of(Mutation.Kind.UPDATE, key, schema.patchOf(assigned), ifTimestamp);
+    }
+
+    /** Makes an UPDATE's or a DELETE's change for a key, if that takes nothing from its row. */
+    Optional<Function<Key, Change>> withoutReading(List<@Nullable Object> values) {
+        Map<Integer, @Nullable Object> constants = new HashMap<>();
+        for (BoundWrite.Assignment assignment : assignments) {
+            // A forbidden NULL is an error only if there turns out to be a row.
+            if (!(Arguments.put(values, assignment.value()) instanceof Scalar.Constant constant)
+                    || (constant.value() == null
+                            && schema.columns().get(assignment.column()).notNull())) {
+                return Optional.empty();
+            }
+            constants.put(assignment.column(), constant.value());
+        }
+        OptionalLong ifTimestamp = timestampCondition(Arguments.putAll(values, conditions));
+        return ifTimestamp.isPresent() && !needsImage
+                ? Optional.of(key -> change(key, constants, ifTimestamp.getAsLong()))
+                : Optional.empty();
+    }
+
+    /** The conditions as a tablet can test them: 0 for none, or the value of {@code _commit_ts = constant}. */
+    private OptionalLong timestampCondition(List<Scalar> given) {
+        if (given.isEmpty()) {
+            return OptionalLong.of(0);
+        }
+        return given.size() == 1
+                        && given.getFirst() instanceof Scalar.Call call
+                        && call.name().equals("=")
+                        && call.arguments()
+                                .getFirst()
+                                .equals(write.target().columns().getLast())
+                        && call.arguments().getLast() instanceof Scalar.Constant(Long timestamp, SqlType _)
+                        && timestamp > 0
+                ? OptionalLong.of(timestamp)
+                : OptionalLong.empty();
+    }
+}
