@@ -33,8 +33,9 @@ A gateway used to learn of a change late, and asked the controllers only when a 
 `DROP a; ADD a`, a stale gateway knows the name and has the wrong position. The statement now waits until each gateway's heartbeat shows the version.
 
 That leaves a gateway that reaches tablets but not controllers. A lease would close the gap, but would stop all SQL while the controllers are down,
-which is promised not to happen. The full answer is a schema version in each tablet's log and in each request. It is not built. The
-statement's notice names the gateways that have not confirmed.
+which is promised not to happen. At first a notice only named such gateways, which leaves an acknowledged write going to a dropped column.
+Now no name is freed while a gateway is silent and not drained. The window that is left is a gateway cut off within the few seconds around the change.
+The full answer is a schema version in each tablet's log and in each request, and it is not built.
 
 ## Views
 

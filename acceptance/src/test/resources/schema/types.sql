@@ -56,6 +56,22 @@ select min(lang), max(lang), count(distinct lang) from docs
 select to_json(d) from docs d where id = 1
 select id from docs order by lang desc, id limit 9
 
+-- Joined tables, and conditions on one row that the gateway tests.
+create table langs (id int primary key, lang char(5), aliases text[], about jsonb)
+insert into langs values (1, 'en', '{t1,u2}', '{"n": 1.00}'), (2, 'x', '{a}', '12'), (3, 'eng', null, null)
+sample: langs
+select l.id, l.lang, count(*) from docs d join langs l using (lang) group by 1, 2
+select l.aliases, count(*) from docs d join langs l on d.tags && l.aliases group by 1
+select l.about, count(*) from docs d join langs l on d.meta = l.about group by 1
+select a, count(*) from docs d join langs l on l.id = d.sizes[1], unnest(l.aliases) a group by 1
+select count(*) from docs where lang in (select lang from langs) and tags[1] in (select unnest(aliases) from langs)
+select count(*) from docs where tags in (select aliases from langs)
+select lang from docs where id = 1 and lang = 'x' and meta->>'aa' = 'true' and 3 = any(sizes)
+update langs set id = id where id = 1 and lang = 'en' and about = '{"n": 1}' returning lang
+update langs set lang = case when lang = 'x ' then 'y' else 'n' end where id = 2 and aliases = '{a}' returning *
+insert into langs values (3, 'eng ') on conflict (id) do update set aliases = '{same}' where langs.lang = excluded.lang returning *
+drop table langs
+
 -- Writes
 update docs set meta = jsonb_set(meta, '{seen}', 'true'), tags = array_append(tags, 'new'), lang = 'de' where id between 100 and 110
 update docs set sizes = sizes || 4, meta = meta || '{"z": 0}', lang = lang || 'y' where id = 1 returning *

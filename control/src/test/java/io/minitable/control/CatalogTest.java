@@ -9,10 +9,12 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.simulation.VirtualNetwork;
 import java.time.Duration;
@@ -52,6 +54,26 @@ class CatalogTest {
         assertThat(cluster.nodes.values())
                 .allMatch(node ->
                         node.agent.catalog().requireTable("docs").descriptor().getBandsCount() == 1);
+    }
+
+    @Test
+    void noNameIsFreedWhileAGatewayMayNotHearOfIt() {
+        cluster.createTable("docs", 1);
+        cluster.await(client.addColumn("docs", Column.of("title", ColumnType.TEXT)));
+        VirtualCluster.Node silent = cluster.start("silent", NodeRole.GATEWAY);
+        cluster.runSeconds(3);
+        silent.crash();
+        cluster.runSeconds(5);
+        Catalog.Table docs = Catalog.Table.of(cluster.table("docs"));
+        TableSchema dropped =
+                docs.schema().withColumn(1, docs.schema().columns().get(1).asDropped(1));
+
+        cluster.assertRefused(client.rename("docs", "pages"), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.assertRefused(client.alterTable(docs, dropped, List.of()), SqlState.NOT_IN_PREREQUISITE_STATE);
+
+        cluster.await(client.drainNode("silent"));
+        assertThat(cluster.await(client.alterTable(docs, dropped, List.of()))).contains("silent");
+        assertThat(cluster.table("docs").getSchema().getColumns(1).getDropped()).isTrue();
     }
 
     @Test

@@ -203,6 +203,26 @@ class LiveSchemaTest {
     }
 
     @Test
+    void aPreparedInsertComputesItsDefaultsAtEachRun() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE live_stamped (id int PRIMARY KEY, at timestamptz DEFAULT now(), token uuid DEFAULT gen_random_uuid())",
+                "CREATE TABLE live_timed (id int PRIMARY KEY, at timestamptz DEFAULT now())");
+        for (String table : List.of("live_stamped", "live_timed")) {
+            try (Connection connection = cluster.connect();
+                    PreparedStatement insert =
+                            connection.prepareStatement("INSERT INTO " + table + " (id) VALUES (?)")) {
+                for (int id = 0; id < 12; id++) {
+                    insert.setInt(1, id);
+                    insert.execute();
+                }
+            }
+            assertThat(cluster.value("SELECT count(DISTINCT at) FROM " + table)).isEqualTo("12");
+        }
+        assertThat(cluster.value("SELECT count(DISTINCT token) FROM live_stamped"))
+                .isEqualTo("12");
+    }
+
+    @Test
     void copyComputesDefaultsOnceOrForEachRow() throws IOException, SQLException {
         cluster.execute(
                 "CREATE TABLE live_copy (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), at timestamptz DEFAULT now(), n int)");

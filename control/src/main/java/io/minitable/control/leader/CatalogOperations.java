@@ -8,6 +8,7 @@ import io.minitable.control.state.SplitKeys;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CreateTable;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Checks and commits changes to the catalog, and waits for the tablets that they start or seal. */
 final class CatalogOperations {
@@ -82,6 +84,9 @@ final class CatalogOperations {
             var _ = Messages.schema(change.getAlterTable().getAfter());
             requireWitness(change.getAlterTable().getTable());
         }
+        if (freesName(change)) {
+            requireGatewaysUp();
+        }
         if (!change.hasCreateTable()) {
             return commit(command);
         }
@@ -116,6 +121,34 @@ final class CatalogOperations {
         if (!witnessed) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "all the tablet servers of \"" + table + "\" are down", "Start one, and alter the table then.");
+        }
+    }
+
+    /** Whether a column or a relation loses a name, which another can then take. */
+    private static boolean freesName(CatalogChange change) {
+        List<ColumnDescriptor> before = change.getAlterTable().getBefore().getColumnsList();
+        List<ColumnDescriptor> after = change.getAlterTable().getAfter().getColumnsList();
+        return change.hasRename()
+                || IntStream.range(0, Math.min(before.size(), after.size()))
+                        .anyMatch(position -> !before.get(position)
+                                .getName()
+                                .equals(after.get(position).getName()));
+    }
+
+    /** A silent gateway may only be cut off from the controllers, and would go on writing to what the name used to mean. */
+    private void requireGatewaysUp() {
+        if (!nodes.hasHeardEveryone()) {
+            throw term.tryAgain();
+        }
+        List<Long> silent = usableServers(NodeRole.GATEWAY).stream()
+                .filter(gateway -> !gateway.up())
+                .map(Server::id)
+                .toList();
+        if (!silent.isEmpty()) {
+            String name = nodes.refs(silent).getFirst().getName();
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "gateway \"" + name + "\" is down or cut off, and could go on using the old name",
+                    "Bring it back, or make sure that it is stopped and pass it to minitable.drain_node.");
         }
     }
 
