@@ -34,7 +34,9 @@ A gateway used to learn of a change late, and asked the controllers only when a 
 
 That leaves a gateway that reaches tablets but not controllers. A lease would close the gap, but would stop all SQL while the controllers are down,
 which is promised not to happen. At first a notice only named such gateways, which leaves an acknowledged write going to a dropped column.
-Now no name is freed while a gateway is silent and not drained. The window that is left is a gateway cut off within the few seconds around the change.
+Now no name is freed while a gateway is silent and not drained. If one is cut off within the few seconds around the change, the statement fails, so
+that no script goes on to reuse the name. Making `CREATE` and `ADD COLUMN` wait instead was rejected: a new leader cannot know what a dead gateway had heard, so one
+dead gateway would stop all DDL.
 The full answer is a schema version in each tablet's log and in each request, and it is not built.
 
 ## Views

@@ -77,6 +77,18 @@ class CatalogTest {
     }
 
     @Test
+    void aRenameDoesNotSucceedIfAGatewayFallsSilentDuringIt() {
+        cluster.createTable("docs", 1);
+        cluster.start("heard", NodeRole.GATEWAY);
+        VirtualCluster.Node silent = cluster.start("silent", NodeRole.GATEWAY);
+        cluster.runSeconds(3);
+        silent.crash();
+
+        cluster.assertRefused(client.rename("docs", "pages"), SqlState.OUTCOME_UNKNOWN);
+        assertThat(cluster.table("pages").getName()).isEqualTo("pages");
+    }
+
+    @Test
     void mistakesGetPostgresqlsCodes() {
         cluster.createTable("docs", 1);
 

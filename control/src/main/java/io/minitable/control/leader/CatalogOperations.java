@@ -210,7 +210,7 @@ final class CatalogOperations {
     }
 
     /** The caller reads the catalog itself, so a lone gateway is not waited for. */
-    private OperationResponse awaitGateways(long requestId) {
+    private OperationResponse awaitGateways(long requestId, CatalogChange change) {
         long version = term.state().catalog().state().getViewsVersion();
         for (Catalog.Table table : term.state().catalog().tables()) {
             version = Math.max(version, table.descriptor().getAlteredVersion());
@@ -225,14 +225,22 @@ final class CatalogOperations {
         }
         String detail = "not every gateway has confirmed the change: "
                 + behind.stream().map(NodeRef::getName).collect(Collectors.joining(", "));
-        return behind.stream().anyMatch(node -> nodes.isUp(node.getId())) && isWithin(PATIENCE, requestId)
-                ? Operation.waiting(detail)
-                : Operation.done(detail);
+        if (behind.stream().anyMatch(node -> nodes.isUp(node.getId())) && isWithin(PATIENCE, requestId)) {
+            return Operation.waiting(detail);
+        }
+        List<Long> undrained =
+                usableServers(NodeRole.GATEWAY).stream().map(Server::id).toList();
+        if (freesName(change) && behind.stream().map(NodeRef::getId).anyMatch(undrained::contains)) {
+            throw SqlState.OUTCOME_UNKNOWN.error(
+                    "the old name is gone, but " + detail,
+                    "Do not use the name again until that gateway is back in touch, or stopped.");
+        }
+        return Operation.done(detail);
     }
 
     private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
         if (changesNames(change)) {
-            return awaitGateways(requestId);
+            return awaitGateways(requestId, change);
         }
         Optional<TableTablets> table = term.directory().table(tableId);
         Optional<String> unsealed = table.flatMap(found -> found.isRetired()
