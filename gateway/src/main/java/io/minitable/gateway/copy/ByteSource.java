@@ -1,5 +1,6 @@
 package io.minitable.gateway.copy;
 
+import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,17 @@ final class ByteSource {
             position++;
         }
         return matches;
+    }
+
+    /** Takes bytes up to one that the table marks, as far as they are at hand. The result is valid until the next call. */
+    ByteBuffer upTo(boolean[] marked) {
+        int start = position;
+        int end = start;
+        while (end < piece.length && !marked[piece[end] & 0xff]) {
+            end++;
+        }
+        position = end;
+        return ByteBuffer.wrap(piece, start, end - start);
     }
 
     byte[] exactly(int count) {

@@ -2,6 +2,8 @@ package io.minitable.gateway.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +25,9 @@ final class DelimitedReader implements RowReader {
     private final BitSet neverNull;
     private final BitSet nullEvenIfQuoted;
 
+    /** The bytes that mean more than themselves somewhere. */
+    private final boolean[] isSpecial = new boolean[256];
+
     /** The current field as it was sent, and as it is meant. */
     private final Bytes raw = new Bytes();
 
@@ -41,6 +46,7 @@ final class DelimitedReader implements RowReader {
                 options.defaultText() == null ? null : options.defaultText().getBytes(UTF_8);
         this.neverNull = CopyOptions.positions(options.forceNotNull(), columns);
         this.nullEvenIfQuoted = CopyOptions.positions(options.forceNull(), columns);
+        IntStream.of(options.delimiter(), options.quote(), options.escape(), '\\', '\n', '\r').forEach(each -> isSpecial[each & 0xff] = true);
     }
 
     @Override
@@ -107,6 +113,7 @@ final class DelimitedReader implements RowReader {
         boolean csv = options.format() == CopyOptions.Format.CSV;
         int special = csv ? options.quote() : '\\';
         while (true) {
+            takeOrdinary();
             int next = take();
             if (next == options.delimiter() || next == '\n' || next == '\r' || next == ByteSource.END) {
                 raw.length--;
@@ -128,6 +135,7 @@ final class DelimitedReader implements RowReader {
 
     private void readQuoted() {
         while (true) {
+            takeOrdinary();
             int next = take();
             if (next == ByteSource.END) {
                 throw CopyOptions.BAD_FORMAT.error("unterminated CSV quoted field");
@@ -168,6 +176,16 @@ final class DelimitedReader implements RowReader {
         return value;
     }
 
+    /** Takes a run of bytes that stand for themselves, unless a byte-order mark may still come. */
+    private void takeOrdinary() {
+        if (line > 1 || rowBytes >= BYTE_ORDER_MARK.length) {
+            ByteBuffer run = in.upTo(isSpecial);
+            rowBytes += run.remaining();
+            raw.addAll(run);
+            meant.addAll(run);
+        }
+    }
+
     private int take() {
         if (++rowBytes > MAX_ROW_BYTES) {
             throw RowReader.rowTooLong();
@@ -197,6 +215,14 @@ final class DelimitedReader implements RowReader {
                 array = Arrays.copyOf(array, 2 * length);
             }
             array[length++] = (byte) value;
+        }
+
+        void addAll(ByteBuffer run) {
+            if (length + run.remaining() > array.length) {
+                array = Arrays.copyOf(array, 2 * (length + run.remaining()));
+            }
+            run.get(run.position(), array, length, run.remaining());
+            length += run.remaining();
         }
 
         boolean is(byte[] other) {

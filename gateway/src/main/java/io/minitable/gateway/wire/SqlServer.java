@@ -2,6 +2,7 @@ package io.minitable.gateway.wire;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.rpc.net.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -36,10 +37,10 @@ public final class SqlServer implements AutoCloseable {
         threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
                 new DefaultThreadFactory("sql-io", true),
-                NioIoHandler.newFactory());
+                Transport.BEST.handlers());
         new ServerBootstrap()
                 .group(threads)
-                .channel(NioServerSocketChannel.class)
+                .channel(Transport.BEST.listener())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)

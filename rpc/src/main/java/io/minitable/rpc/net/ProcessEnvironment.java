@@ -81,13 +81,19 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
             MeterRegistry meters,
             BiConsumer<String, Throwable> onHalt,
             List<EventLoop> ioThreads) {
+        List<ExecutorService> threads = new CopyOnWriteArrayList<>(ioThreads);
         Switchboard switchboard = new Switchboard(
                 ioThreads.getFirst(),
                 ioThreads.getLast(),
+                () -> {
+                    EventLoop thread = newIoThread("calls");
+                    threads.add(thread);
+                    return thread;
+                },
                 thread -> loopOn(thread, onHalt),
                 credentials(settings).orElse(null),
                 meters);
-        Shared shared = new Shared(self, settings, meters, onHalt, switchboard, new CopyOnWriteArrayList<>(ioThreads));
+        Shared shared = new Shared(self, settings, meters, onHalt, switchboard, threads);
         return new ProcessEnvironment(shared, loopOn(ioThreads.getFirst(), onHalt));
     }
 

@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process's listening socket, the handlers of its methods, and its calls to peers. */
@@ -32,7 +33,7 @@ final class Switchboard {
     private final ThreadLoop ioLoop;
     private final @Nullable Credentials credentials;
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
-    private final Dialer live;
+    private final Dialers live;
     private final Dialer bulk;
     private final Dialer probe;
     private final Counter dropped;
@@ -42,6 +43,7 @@ final class Switchboard {
     Switchboard(
             EventLoop ioThread,
             EventLoop bulkThread,
+            Supplier<EventLoop> newThread,
             Function<EventLoop, ThreadLoop> loops,
             @Nullable Credentials credentials,
             MeterRegistry meters) {
@@ -49,7 +51,10 @@ final class Switchboard {
         this.ioLoop = loops.apply(ioThread);
         this.credentials = credentials;
         SslContext tls = credentials == null ? null : credentials.forNodeClient();
-        this.live = new Dialer(ioThread, ioLoop, tls);
+        this.live = new Dialers(new Dialer(ioThread, ioLoop, tls), () -> {
+            EventLoop thread = newThread.get();
+            return new Dialer(thread, loops.apply(thread), tls);
+        });
         this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls);
         this.probe = new Dialer(ioThread, ioLoop, tls);
         this.dropped = Counter.builder("minitable.rpc.dropped")
@@ -57,13 +62,13 @@ final class Switchboard {
                 .register(meters);
         Gauge.builder(
                         "minitable.rpc.connections",
-                        () -> live.connectionCount() + bulk.connectionCount() + probe.connectionCount())
+                        () -> live.all().stream().mapToInt(Dialer::connectionCount).sum() + bulk.connectionCount() + probe.connectionCount())
                 .description("Connections that this node has opened to others")
                 .register(meters);
         this.detours = new Detours(
                 ioLoop,
                 new LoopRpc(ioLoop),
-                address -> List.of(live, bulk).forEach(dialer -> dialer.hangUp(address)),
+                address -> List.of(live.of(address), bulk).forEach(dialer -> dialer.hangUp(address)),
                 new SplittableRandom(),
                 meters);
     }
@@ -91,7 +96,7 @@ final class Switchboard {
 
     /** Fails the calls in flight. */
     void hangUp() {
-        live.hangUp();
+        live.all().forEach(Dialer::hangUp);
         bulk.hangUp();
         probe.hangUp();
     }
@@ -103,9 +108,9 @@ final class Switchboard {
         return message;
     }
 
-    private Dialer dialer(Method<?, ?> method) {
+    private Dialer dialer(Method<?, ?> method, String address) {
         return switch (method.lane()) {
-            case LIVE -> live;
+            case LIVE -> live.of(address);
             case BULK -> bulk;
             case PROBE -> probe;
         };
@@ -126,14 +131,14 @@ final class Switchboard {
             CompletableFuture<R> result = new CompletableFuture<>();
             // Always in a later task, so that a refusal never calls back into a caller that has not returned yet.
             answer.whenCompleteAsync((response, failure) -> Futures.settle(result, response, failure), loop);
-            dialer(method).withConnectionTo(address, connection -> connection.call(method, request, timeout, answer));
+            dialer(method, address).withConnectionTo(address, connection -> connection.call(method, request, timeout, answer));
             return result;
         }
 
         @Override
         public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {
             requireSendable(message);
-            dialer(method).withConnectionTo(address, connection -> {
+            dialer(method, address).withConnectionTo(address, connection -> {
                 if (!connection.send(method, message)) {
                     dropped.increment();
                 }

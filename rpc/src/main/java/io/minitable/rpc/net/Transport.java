@@ -15,11 +15,11 @@ import io.netty.channel.socket.nio.NioSocketChannel;
  * Netty's native sockets where its library is at hand. The JDK's round every timer up to a whole millisecond. A program
  * that has not enabled native access gets those, as the JVM would warn of the mere attempt.
  */
-record Transport(
+public record Transport(
         IoHandlerFactory handlers,
         Class<? extends ServerSocketChannel> listener,
         Class<? extends SocketChannel> socket) {
-    static final Transport BEST = Epoll.class.getModule().isNativeAccessEnabled() && Epoll.isAvailable()
+    public static final Transport BEST = Epoll.class.getModule().isNativeAccessEnabled() && Epoll.isAvailable()
             ? new Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
             : new Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class, NioSocketChannel.class);
 }

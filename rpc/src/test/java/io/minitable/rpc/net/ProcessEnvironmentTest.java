@@ -21,6 +21,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -93,6 +94,22 @@ class ProcessEnvironmentTest {
         var answers = messages.stream().map(message -> caller.rpc().call(address, ECHO, message, PATIENCE));
 
         assertThat(Futures.await(Futures.all(answers.toList()))).isEqualTo(messages);
+    }
+
+    @Test
+    void peersThatAreSpreadOverThreadsKeepOneConnectionEach() throws IOException {
+        server.rpc().serve(ECHO, CompletableFuture::completedFuture);
+        List<String> peers = new ArrayList<>();
+        while (peers.size() < Dialers.PEERS_ON_FIRST + 8) {
+            listen();
+            peers.add(address);
+        }
+
+        for (int round = 0; round < 2; round++) {
+            var answers = peers.stream().map(peer -> caller.rpc().call(peer, ECHO, ofSize(1), PATIENCE));
+            assertThat(Futures.await(Futures.all(answers.toList()))).containsOnly(ofSize(1));
+        }
+        assertThat(caller.meters().get("minitable.rpc.connections").gauge().value()).isEqualTo(peers.size());
     }
 
     @Test
