@@ -37,6 +37,10 @@ final class Routes {
     private final KeyRangeMap<Route> routes = new KeyRangeMap<>();
     private final Set<Long> abandonedIds = ConcurrentHashMap.newKeySet();
     private CompletableFuture<Void> locating = Futures.done();
+
+    /** The part that was last looked up. The next key is mostly in it too, and a search of thousands is slow. */
+    private KeyRangeMap.@Nullable Part<Route> recent;
+
     private long lastLocateNanos;
     private boolean tableIsGone;
 
@@ -113,8 +117,15 @@ final class Routes {
 
     @Nullable
     Route find(Key key) {
-        Route route = routes.get(key);
-        return route == null || isAbandoned(route.tablet) ? null : route;
+        KeyRangeMap.Part<Route> part = partAt(key);
+        return part == null || isAbandoned(part.value().tablet) ? null : part.value();
+    }
+
+    private KeyRangeMap.@Nullable Part<Route> partAt(Key key) {
+        if (recent == null || !recent.range().contains(key)) {
+            recent = routes.partAt(key);
+        }
+        return recent;
     }
 
     /** The range cut at every tablet boundary that is known, in no order. */
@@ -127,7 +138,7 @@ final class Routes {
     /** The keys that are believed to share a tablet with the range, or null if a known boundary lies inside it. */
     @Nullable
     KeyRange tabletAround(KeyRange range) {
-        KeyRangeMap.Part<Route> part = routes.partAt(range.start());
+        KeyRangeMap.Part<Route> part = partAt(range.start());
         if (part == null) {
             return routes.overlapping(range).isEmpty() ? range : null;
         }
@@ -172,6 +183,7 @@ final class Routes {
 
     /** A replica's word on who leads is fresher than the controllers', so only that overrules what we have. */
     private void learn(List<TabletRoute> tablets, boolean fromReplica) {
+        recent = null;
         for (TabletRoute tablet : tablets) {
             if (tablet.getTableId() != tableId || tablet.getReplicasCount() == 0 || isAbandoned(tablet)) {
                 continue;

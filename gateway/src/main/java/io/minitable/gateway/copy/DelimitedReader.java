@@ -3,11 +3,11 @@ package io.minitable.gateway.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,8 @@ final class DelimitedReader implements RowReader {
                 options.defaultText() == null ? null : options.defaultText().getBytes(UTF_8);
         this.neverNull = CopyOptions.positions(options.forceNotNull(), columns);
         this.nullEvenIfQuoted = CopyOptions.positions(options.forceNull(), columns);
-        IntStream.of(options.delimiter(), options.quote(), options.escape(), '\\', '\n', '\r').forEach(each -> isSpecial[each & 0xff] = true);
+        IntStream.of(options.delimiter(), options.quote(), options.escape(), '\\', '\n', '\r')
+                .forEach(each -> isSpecial[each & 0xff] = true);
     }
 
     @Override

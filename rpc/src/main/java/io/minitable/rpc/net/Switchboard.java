@@ -62,7 +62,11 @@ final class Switchboard {
                 .register(meters);
         Gauge.builder(
                         "minitable.rpc.connections",
-                        () -> live.all().stream().mapToInt(Dialer::connectionCount).sum() + bulk.connectionCount() + probe.connectionCount())
+                        () -> live.all().stream()
+                                        .mapToInt(Dialer::connectionCount)
+                                        .sum()
+                                + bulk.connectionCount()
+                                + probe.connectionCount())
                 .description("Connections that this node has opened to others")
                 .register(meters);
         this.detours = new Detours(
@@ -131,7 +135,8 @@ final class Switchboard {
             CompletableFuture<R> result = new CompletableFuture<>();
             // Always in a later task, so that a refusal never calls back into a caller that has not returned yet.
             answer.whenCompleteAsync((response, failure) -> Futures.settle(result, response, failure), loop);
-            dialer(method, address).withConnectionTo(address, connection -> connection.call(method, request, timeout, answer));
+            dialer(method, address)
+                    .withConnectionTo(address, connection -> connection.call(method, request, timeout, answer));
             return result;
         }
 

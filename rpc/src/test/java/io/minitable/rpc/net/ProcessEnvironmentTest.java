@@ -109,7 +109,8 @@ class ProcessEnvironmentTest {
             var answers = peers.stream().map(peer -> caller.rpc().call(peer, ECHO, ofSize(1), PATIENCE));
             assertThat(Futures.await(Futures.all(answers.toList()))).containsOnly(ofSize(1));
         }
-        assertThat(caller.meters().get("minitable.rpc.connections").gauge().value()).isEqualTo(peers.size());
+        assertThat(caller.meters().get("minitable.rpc.connections").gauge().value())
+                .isEqualTo(peers.size());
     }
 
     @Test
