@@ -1,5 +1,9 @@
 package io.minitable.sample.block;
 
+import io.minitable.core.ColumnType;
+
+import io.minitable.core.Cells;
+
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.minitable.core.Column;
@@ -78,10 +82,14 @@ public final class BlockWriter {
     Dictionaries.@Nullable Entry takeDictionary() {
         int columnId = footer.getSectionsCount() - Block.OWN_COLUMNS;
         boolean unique = schema.keyColumns().equals(List.of(columnId));
-        return unique ? null : shard.dictionaries().take(columnId);
+        return unique || nextIsNumeric() ? null : shard.dictionaries().take(columnId);
     }
 
-    void add(ColumnBuilder column) {
+    private boolean nextIsNumeric() {
+  return schema.columns().get(footer.getSectionsCount() - Block.OWN_COLUMNS).type().kind() == ColumnType.Kind.NUMERIC;
+}
+
+void add(ColumnBuilder column) {
         switch (column) {
             case ColumnBuilder.Integers integers -> addSection(integers.encode(), 0);
             case ColumnBuilder.Floats floats -> addSection(floats.encode(), 0);
@@ -90,7 +98,7 @@ public final class BlockWriter {
     }
 
     void addStrings(ByteValues values, Dictionaries.@Nullable Entry coding) {
-        if (coding == null) {
+        if (nextIsNumeric()) { addSection(encodeNumerics(values), 0); } else if (coding == null) {
             addSection(PlainColumn.encode(values, footer.getWeight() >= COMPRESSED_WEIGHT), 0);
         } else {
             long[] codes = coding.dictionary().addAll(values);
@@ -99,7 +107,17 @@ public final class BlockWriter {
         }
     }
 
-    void addCodes(ColumnBuilder.Integers codes, Dictionaries.Entry coding) {
+    /** Most numerics with room for over 18 digits have fewer, and are then stored as integers. */
+private static byte[] encodeNumerics(ByteValues cells) {
+  long[] numbers = new long[cells.rowCount()];
+  for (int row = 0; row < numbers.length; row++) {
+    if (cells.lengths[row] > Long.BYTES) { return PlainColumn.encode(cells, false); }
+    numbers[row] = cells.lengths[row] == 0 ? 0 : Cells.readLong(cells.arrays[row], cells.offsets[row], cells.lengths[row]);
+  }
+  return ColumnLayout.inPlaceOfCells(IntegerColumn.encode(numbers, cells.nulls, numbers.length));
+}
+
+void addCodes(ColumnBuilder.Integers codes, Dictionaries.Entry coding) {
         addSection(codes.encode(), coding.number());
     }
 

@@ -5,12 +5,13 @@ import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a column, in memory as on disk: its rows, its NULLs and the width of a value in four bytes each, four of
- * padding, its least and greatest value in eight each, a bitmap if any row is NULL, and then the values.
+ * The bytes of a column, in memory as on disk: its rows, its NULLs and the width of a value in four bytes each, four that are
+ * 1 if it has integers in place of cells, its least and greatest value in eight each, a bitmap if any row is NULL, and then the values.
  */
 record ColumnLayout(int rowCount, int width, long min, long max, Nulls nulls, Bytes values, long sizeBytes) {
 
     private static final int HEADER_BYTES = 32;
+private static final int IN_PLACE_OF_CELLS = 12;
 
     static ColumnLayout of(Bytes bytes) {
         int rowCount = bytes.getInt(0);
@@ -30,7 +31,11 @@ record ColumnLayout(int rowCount, int width, long min, long max, Nulls nulls, By
         return of(Bytes.of(bytes));
     }
 
-    /** A buffer with all but the values written, and room for exactly those. */
+    static byte[] inPlaceOfCells(byte[] integers) { integers[IN_PLACE_OF_CELLS] = 1; return integers; }
+
+static boolean isInPlaceOfCells(Bytes column) { return column.getByte(IN_PLACE_OF_CELLS) == 1; }
+
+/** A buffer with all but the values written, and room for exactly those. */
     static ByteBuffer begin(int rowCount, long @Nullable [] nulls, int width, long min, long max, int valueBytes) {
         int nullCount = nulls == null ? 0 : Bitmaps.count(nulls);
         int bitmapBytes = bitmapBytes(rowCount, nullCount);

@@ -10,7 +10,7 @@ public enum Form {
     REAL,
     /** In a {@link FloatColumn} of width 8. */
     DOUBLE,
-    /** In a {@link BytesColumn}. */
+    /** In a {@link BytesColumn}, unless they are numerics that all fit a {@code long}. */
     BYTES;
 
     private static final int MAX_LONG_DIGITS = 18;

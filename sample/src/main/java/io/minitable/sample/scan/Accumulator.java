@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate for every group. It is given only rows whose arguments are not NULL. */
 interface Accumulator {
-    /** The arguments of some rows. With one, {@code x} and {@code y} are the same. For strings they are rows' numbers. */
+    /** The arguments of some rows. With one, {@code x} and {@code y} are the same. For strings they are rows' numbers, and for a wide column its halves. */
     @SuppressWarnings("ArrayRecordComponent")
     record Arguments(long[] x, long[] y, @Nullable Strings strings) {}
 

@@ -1,5 +1,7 @@
 package io.minitable.sample.scan;
 
+import io.minitable.sql.tree.Scalar;
+
 import io.minitable.sample.block.Bitmaps;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +37,8 @@ final class Aggregator implements Sink {
     }
 
     private static Input compile(Compiler compiler, Groups.Input input) {
-        List<Expression> arguments = input.arguments().stream()
+        Scalar first = input.arguments().getFirst();
+List<Expression> arguments = input.isInHalves() ? List.of(new WideHalf(first, false), new WideHalf(first, true)) : input.arguments().stream()
                 .map(argument -> input.pool() != null
                         ? compiler.key(argument, input.pool())
                         : Domain.of(argument) == Domain.BYTES

@@ -50,9 +50,9 @@ final class Groups {
     /** {@code nulls} counts the rows of its lane for which an argument is NULL. With a pool, strings come as their numbers. */
     record Input(
             List<Scalar> arguments,
-            @Nullable StringPool pool,
-            Counts nulls,
-            Map<PartialAggregate.Function, Accumulator> states) {}
+            @Nullable StringPool pool, Counts nulls, Map<PartialAggregate.Function, Accumulator> states) {
+/** Whether it is a column of numerics that may be too wide for a {@code long}. */
+boolean isInHalves() { return arguments.getFirst() instanceof Variable column && Limits.isWide(column.type()); } }
 
     /** An aggregate. It is a count if it has no state. */
     private record Result(
@@ -111,7 +111,7 @@ final class Groups {
             return new Result(
                     lane,
                     input,
-                    input.states.computeIfAbsent(aggregate.function(), _ -> register(stateOf(aggregate, input.pool))));
+                    input.states.computeIfAbsent(aggregate.function(), _ -> register(stateOf(aggregate, input))));
         }
         for (Lane lane : lanes) {
             if (lane.filter.equals(filter) && lane.inputs.stream().anyMatch(same)) {
@@ -126,15 +126,14 @@ final class Groups {
                 lane(arguments.isEmpty() ? filter : new Call("and", conditions, SqlType.BOOLEAN)), null, null);
     }
 
-    private Accumulator stateOf(PartialAggregate aggregate, @Nullable StringPool pool) {
-        SqlType type = aggregate.arguments().getFirst().type();
+    private Accumulator stateOf(PartialAggregate aggregate, Input input) { StringPool pool = input.pool; SqlType type = aggregate.arguments().getFirst().type();
         Domain domain = Domain.of(type);
         boolean least = aggregate.function() == PartialAggregate.Function.MIN;
         return switch (aggregate.function()) {
             case COUNT -> throw new IllegalArgumentException("a count has no state");
-            case SUM -> domain == Domain.FLOAT ? new FloatSums() : new IntegerSums();
+            case SUM -> domain == Domain.FLOAT ? new FloatSums() : new IntegerSums(input.isInHalves());
             case MIN, MAX ->
-                domain == Domain.BYTES ? new StringExtremes(least) : new Extremes(least, domain == Domain.FLOAT);
+                domain == Domain.BYTES ? new StringExtremes(least) : input.isInHalves() ? new WideExtremes(least) : new Extremes(least, domain == Domain.FLOAT);
             case CO_MOMENT -> new CoMoments();
             case VALUE_COUNTS ->
                 new ValueTallies(

@@ -1,5 +1,7 @@
 package io.minitable.sample.scan;
 
+import io.minitable.sample.block.BlockColumn;
+
 import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.ByteValues;
 import io.minitable.sample.block.FloatColumn;
@@ -20,7 +22,14 @@ final class ResultColumns {
         return IntegerColumn.of(numbers, nulls, count);
     }
 
-    static FloatColumn floats(int from, int count, long[] nulls, IntToLongFunction bits) {
+    /** Of numbers in {@linkplain WideHalf halves}. */
+static BlockColumn wideIntegers(int from, int count, long[] nulls, long[] lows, long[] highs) {
+  long any = 0;
+  for (int i = 0; i < count; i++) { any |= Bitmaps.get(nulls, i) ? 0 : highs[from + i]; }
+  return any == 0 ? integers(from, count, nulls, group -> lows[group]) : strings(from, count, nulls, group -> WideHalf.cell(lows[group], highs[group]));
+}
+
+static FloatColumn floats(int from, int count, long[] nulls, IntToLongFunction bits) {
         double[] numbers = new double[count];
         for (int i = 0; i < count; i++) {
             numbers[i] = Bitmaps.get(nulls, i) ? 0 : Double.longBitsToDouble(bits.applyAsLong(from + i));
