@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockResult implements DerivedCache.Entry {
     private static final double MAX_DISTINCT_SHARE = 0.95;
-    private static final int BYTES_A_FAILURE = 4096;
+    
+/** Fewer rows than this do not show whether values repeat. */
+private static final int MIN_ROWS_TO_JUDGE = 4096;
+
+private static final int BYTES_A_FAILURE = 4096;
 
     record Key(long derivation, long source) {}
 
@@ -84,7 +88,7 @@ final class BlockResult implements DerivedCache.Entry {
             }
             // Threads would queue for the shared dictionary at every row.
             var distinct = new Dictionary(Memory.HEAP);
-            Outcomes outcomes = evaluate(inputs, added, distinct, evaluator);
+            Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct);
             long[] rows = old == null ? Bitmaps.none(rowCount) : old.rows.clone();
             Arrays.stream(added).forEach(row -> Bitmaps.set(rows, row));
             Map<Integer, MinitableException> failures = new HashMap<>(old == null ? Map.of() : old.failures);
@@ -100,21 +104,10 @@ final class BlockResult implements DerivedCache.Entry {
         }
     }
 
-    private Outcomes evaluate(List<BlockColumn> inputs, int[] rows, Dictionary strings, Evaluator evaluator) {
-        if (derivation.prefix.isEmpty() || !derivation.prefix.get().repeats()) {
-            return evaluator.evaluate(derivation, inputs, rows, strings);
-        }
-        TextPrefix.Distinct cut = derivation.prefix.get().distinct((BytesColumn) inputs.getFirst(), rows);
-        int[] all = IntStream.range(0, cut.prefixes().rowCount()).toArray();
-        return evaluator
-                .evaluate(derivation, List.of(cut.prefixes()), all, strings)
-                .at(cut.rows());
-    }
-
     private boolean isPlain(@Nullable Known old, int addedRows, Dictionary distinct) {
         return derivation.result.form() == Form.BYTES
                 && ((old != null && old.column instanceof PlainColumn)
-                        || (addedRows >= TextPrefix.MIN_ROWS_TO_JUDGE
+                        || (addedRows >= MIN_ROWS_TO_JUDGE
                                 && distinct.size() > MAX_DISTINCT_SHARE * addedRows)
                         || derivation.sizeBytes() + distinct.valueBytes() > maxDictionaryBytes);
     }
@@ -139,8 +132,7 @@ final class BlockResult implements DerivedCache.Entry {
     }
 
     private BlockColumn ofWords(@Nullable Known old, int[] added, Outcomes outcomes, Dictionary distinct) {
-        int[] codes = new int[distinct.size()];
-        Arrays.setAll(codes, code -> derivation.strings.add(distinct.get(code), 0, distinct.length(code)));
+        long[] codes = derivation.strings.addAll(distinct);
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
         long[] words = outcomes.words;

@@ -90,7 +90,8 @@ final class Evaluator {
             this.rows = rows;
             this.findsFailures = findsFailures;
             this.outcomes = new Outcomes(rows.length, derivation.result, strings);
-            this.inputs = IntStream.range(0, columns.size())
+            boolean inJava = derivation.like.isPresent() || derivation.asSplit().isPresent();
+this.inputs = IntStream.range(0, inJava ? 0 : columns.size())
                     .mapToObj(i -> new InputVector(
                             derivation.inputs.get(i), columns.get(i), Math.min(rows.length, MAX_CALL_ROWS)))
                     .toList();
@@ -99,9 +100,8 @@ final class Evaluator {
         /** Returns whether every position in the range got its outcome. */
         boolean run(int from, int to) {
             if (derivation.like.isPresent()) {
-                match(derivation.like.get());
-                return true;
-            }
+                match(derivation.like.get()); return true; }
+if (derivation.asSplit().isPresent()) { cut(derivation.asSplit().get()); return true; }
             for (int start = from; start < to; ) {
                 int end = gather(start, Math.min(to, start + MAX_CALL_ROWS));
                 try {
@@ -122,18 +122,17 @@ final class Evaluator {
         }
 
         private void match(LikePattern pattern) {
-            Nulls nulls = columns.getFirst().nulls();
-            BytesColumn.Reader cells = ((BytesColumn) columns.getFirst()).reader();
-            for (int i = 0; i < rows.length; i++) {
-                throwIfCancelled();
-                if (nulls.get(rows[i])) {
-                    outcomes.nulls.set(i);
-                } else {
-                    cells.seek(rows[i]);
-                    outcomes.words[i] = pattern.matches(cells.bytes(), cells.offset(), cells.length()) ? 1 : 0;
-                }
-            }
-        }
+  pattern.match(texts(), rows, outcomes.words, Evaluator.this::throwIfCancelled);
+}
+
+private void cut(SplitPart split) { split.cut(texts(), rows, outcomes::setString); }
+
+/** The only input, whose NULLs give NULLs. */
+private BytesColumn texts() {
+  Nulls nulls = columns.getFirst().nulls();
+  for (int i = 0; nulls.any() && i < rows.length; i++) { outcomes.nulls.set(i, nulls.get(rows[i])); }
+  return (BytesColumn) columns.getFirst();
+}
 
         private int gather(int from, int to) {
             int end = from;

@@ -23,7 +23,7 @@ final class Outcomes {
     final Map<Integer, MinitableException> failures = new HashMap<>();
 
     private final Carrier carrier;
-    private final Dictionary strings;
+    private final Dictionary strings; private int lastCode = -1;
 
     /** Strings are added to the dictionary. */
     Outcomes(int count, Carrier carrier, Dictionary strings) {
@@ -32,21 +32,11 @@ final class Outcomes {
         this.strings = strings;
     }
 
-    /** The outcomes at these positions. */
-    Outcomes at(int[] positions) {
-        var chosen = new Outcomes(positions.length, carrier, strings);
-        for (int i = 0; i < positions.length; i++) {
-            chosen.words[i] = words[positions[i]];
-            if (nulls.get(positions[i])) {
-                chosen.nulls.set(i);
-                MinitableException failure = failures.get(positions[i]);
-                if (failure != null) {
-                    chosen.failures.put(i, failure);
-                }
-            }
-        }
-        return chosen;
-    }
+/** Texts in order of key often have the same part as the one before, which then needs no look-up. */
+void setString(int position, byte[] source, int offset, int length) {
+  if (lastCode < 0 || !strings.has(lastCode, source, offset, length)) { lastCode = strings.add(source, offset, length); }
+  words[position] = lastCode;
+}
 
     int stringBytes() {
         return strings.valueBytes();

@@ -1,5 +1,7 @@
 package io.minitable.sample.derive;
 
+import io.minitable.sample.block.PlainColumn;
+
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sample.block.Block;
@@ -73,7 +75,11 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     /** The inputs are the derivation's variables at the source's rows. */
     Computed compute(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
-        return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
+        if (derivation.ofSplit != null && inputs.getFirst() instanceof PlainColumn) {
+  Derivation split = derivationOf(derivation.split.orElseThrow().call);
+  return compute(derivation.ofSplit, List.of(compute(split, inputs, source, wanted).values()), source, wanted);
+}
+return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
     }
 
     Derivation derivationOf(Scalar expression) {
@@ -105,7 +111,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
         }
         if (source.id() == DerivedSource.PASSING) {
             return new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes())
-                    .get(inputs, wanted, evaluator, () -> cache.resized(derivation.expression, derivation));
+                    .get(inputs, wanted, evaluator, () -> cache.resized(derivation.owner.expression, derivation.owner));
         }
         var key = new BlockResult.Key(derivation.id, source.id());
         BlockResult result = cache.get(
@@ -115,7 +121,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     private void resized(Derivation derivation, Object key, DerivedCache.Entry entry) {
         cache.resized(key, entry);
-        cache.resized(derivation.expression, derivation);
+        cache.resized(derivation.owner.expression, derivation.owner);
     }
 
     @Override

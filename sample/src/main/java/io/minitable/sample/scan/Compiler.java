@@ -174,7 +174,7 @@ final class Compiler {
         Expression kernel = switch (unrelabelled(scalar)) {
             case Constant(Object value, var _) when value == null -> new Expression.Fixed(null);
             case Constant(Object value, var type)
-            when Domain.of(type) == Domain.BYTES -> new Expression.Fixed((long) pool.numberOf(Cells.encode(value)));
+            when Domain.of(type) == Domain.BYTES -> new Expression.Fixed(pool.numberOf(Cells.encode(value)));
             case Call call
             when isChoice(call) && Domain.of(call) == Domain.BYTES -> choice(call, result -> string(result, pool));
             default -> null;

@@ -1,5 +1,9 @@
 package io.minitable.sample.scan;
 
+import io.minitable.sample.block.BytesColumn;
+
+import io.minitable.sample.block.StringBatch;
+
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sample.block.CodedColumn;
@@ -29,31 +33,34 @@ final class StringPool {
     /** The numbers of a column's strings. */
     Expression numbersOf(Scalar scalar) {
         var strings = new Strings(scalar);
-        var codes = new Vector();
+        var codes = new Vector(); var pending = new StringBatch();
         return batch -> strings.open(batch) instanceof CodedColumn coded
-                ? translate(coded.dictionary(), ColumnValues.read(coded.codes(), batch, codes))
-                : numberEach(strings, strings.evaluate(batch));
+                ? translate(coded.dictionary(), ColumnValues.read(coded.codes(), batch, codes), pending) : numberEach(strings, strings.evaluate(batch), pending);
     }
 
-    private Vector translate(Dictionary dictionary, Vector codes) {
-        int[] numbers = translation(dictionary, (int) codes.max);
-        if (numbers == null) {
-            return codes;
-        }
-        long[] values = codes.values;
-        for (int i = 0; i < codes.count; i++) {
-            int code = (int) values[i];
-            int known = numbers[code];
-            if (known == 0 && !codes.isNull(i)) {
-                known = numberOf(dictionary, code) + 1;
-                numbers[code] = known;
-            }
-            values[i] = Math.max(0, known - 1);
-        }
-        return codes.unbounded();
+private Vector translate(Dictionary dictionary, Vector codes, StringBatch pending) {
+  int[] numbers = translation(dictionary, (int) codes.max);
+  if (numbers == null) { return codes; }
+  long[] values = codes.values;
+  int own = ownCodes(dictionary);
+  for (int i = 0; i < codes.count; i++) {
+    int code = (int) values[i];
+    int known = code < own ? code + 1 : numbers[code - own];
+    if (known == 0 && !codes.isNull(i)) {
+      pending.add(i, dictionary, code);
+      number(pending, values);
+      known = (int) values[i] + 1;
+      numbers[code - own] = known;
     }
+    values[i] = Math.max(0, known - 1);
+  }
+  return codes.unbounded();
+}
 
-    /** Each code's number plus one, or 0 until a thread has needed it. Null if the codes are the numbers. */
+/** How many of a dictionary's first codes are their own numbers. */
+private synchronized int ownCodes(Dictionary dictionary) { return dictionary == adopted ? adoptedCount : 0; }
+
+    /** For each code after the {@link #ownCodes}, its number plus one, or 0 until a thread has needed it. Null if the codes are the numbers. */
     private synchronized int @Nullable [] translation(Dictionary dictionary, int maxCode) {
         if (adopted == null && own == null) {
             adopted = dictionary;
@@ -63,34 +70,38 @@ final class StringPool {
             return null;
         }
         int[] numbers = translations.getOrDefault(dictionary, new int[0]);
-        if (numbers.length <= maxCode) {
-            numbers = Arrays.copyOf(numbers, Math.max(maxCode + 1, numbers.length * 2));
+        int needed = maxCode + 1 - ownCodes(dictionary);
+if (numbers.length < needed) { numbers = Arrays.copyOf(numbers, Math.max(needed, numbers.length * 2));
             translations.put(dictionary, numbers);
         }
         return numbers;
     }
 
-    private synchronized int numberOf(Dictionary dictionary, int code) {
-        return dictionary == adopted && code < adoptedCount ? code : numberOf(dictionary.get(code));
+private Vector numberEach(Strings strings, Vector rows, StringBatch pending) {
+  for (int i = 0; i < rows.count; i++) {
+    if (!rows.isNull(i)) {
+      BytesColumn.Reader cell = strings.at(rows.values[i]);
+      pending.add(i, cell.bytes(), cell.offset(), cell.length());
     }
+    if (pending.isFull() || i == rows.count - 1) { number(pending, rows.values); }
+  }
+  rows.replaceNulls(0);
+  return rows;
+}
 
-    private synchronized Vector numberEach(Strings strings, Vector rows) {
-        for (int i = 0; i < rows.count; i++) {
-            rows.values[i] = rows.isNull(i) ? 0 : numberOf(Strings.copy(strings.at(rows.values[i])));
-        }
-        return rows;
-    }
+private synchronized void number(StringBatch strings, long[] numbers) {
+  if (adopted != null) { adopted.findAll(strings, adoptedCount); }
+  if (strings.lacksCodes()) {
+    own = own == null ? new Dictionary(Memory.HEAP) : own;
+    own.addAll(strings, adoptedCount);
+  }
+  strings.drainTo(numbers);
+}
 
-    synchronized int numberOf(byte[] string) {
-        int code = adopted == null ? -1 : adopted.find(string);
-        if (code >= 0 && code < adoptedCount) {
-            return code;
-        }
-        if (own == null) {
-            own = new Dictionary(Memory.HEAP);
-        }
-        return adoptedCount + own.add(string, 0, string.length);
-    }
+    long numberOf(byte[] string) {
+ var one = new StringBatch(); long[] number = new long[1];
+ one.add(0, string, 0, string.length); number(one, number); return number[0];
+}
 
     synchronized byte[] string(long number) {
         return number < adoptedCount
