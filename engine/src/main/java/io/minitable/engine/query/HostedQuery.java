@@ -3,6 +3,7 @@ package io.minitable.engine.query;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.protocol.QueryPage;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,19 @@ final class HostedQuery<S extends QuerySession> {
 
     HostedQuery(Supplier<S> sessions) {
         this.sessions = sessions;
+    }
+
+    /** As {@link #nextPage}, but empty if the page is heavy. */
+    Optional<QueryPage> nextLightPage(PageSource<S> source) {
+        try {
+            if (!isStopped() && source.isHeavy()) {
+                return Optional.empty();
+            }
+        } catch (RuntimeException failure) {
+            release(source);
+            throw failure;
+        }
+        return Optional.of(nextPage(source));
     }
 
     /** Computes a page, and releases everything unless more pages follow. */

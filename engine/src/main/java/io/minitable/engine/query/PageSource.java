@@ -8,7 +8,7 @@ public interface PageSource<S extends QuerySession> extends AutoCloseable {
     /** The size at which a page is cut. */
     int PAGE_BYTES = 1 << 20;
 
-    /** Whether its next page will probably take long. This alone is called on the loop, and must not block. */
+    /** Whether its next page will probably take long.  */
     default boolean isHeavy() {
         return false;
     }

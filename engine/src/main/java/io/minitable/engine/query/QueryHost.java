@@ -160,13 +160,17 @@ public final class QueryHost<S extends QuerySession> {
             setIdle(false);
             stopAfter(pageLimit, "canceling statement due to statement timeout");
             long startNanos = loop.nanoTime();
-            latest = source.thenCompose(admitted ->
-                            (admitted.isHeavy() ? heavy : light).run(requester, () -> hosted.nextPage(admitted)))
-                    .whenComplete((page, _) -> {
-                        pageTime.record(loop.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-                        afterPage(page);
-                    });
+            latest = source.thenCompose(this::nextPage).whenComplete((page, _) -> {
+                pageTime.record(loop.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+                afterPage(page);
+            });
             return latest;
+        }
+
+        private CompletableFuture<QueryPage> nextPage(PageSource<S> admitted) {
+            return light.run(requester, () -> hosted.nextLightPage(admitted))
+                    .thenCompose(page -> page.map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> heavy.run(requester, () -> hosted.nextPage(admitted))));
         }
 
         private void afterPage(@Nullable QueryPage page) {

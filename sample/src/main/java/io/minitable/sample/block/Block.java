@@ -138,8 +138,10 @@ public final class Block {
         if (checksum(stored.asByteBuffer()) != section.getChecksum()) {
             throw shard.damaged("column " + columnId + " of a block fails its checksum");
         }
-        if (ColumnLayout.isInPlaceOfCells(Bytes.of(stored))) { return new IntegerColumn(ColumnLayout.of(Bytes.of(stored))); }
-int dictionary = section.getDictionary();
+        if (ColumnLayout.isInPlaceOfCells(Bytes.of(stored))) {
+            return new IntegerColumn(ColumnLayout.of(Bytes.of(stored)));
+        }
+        int dictionary = section.getDictionary();
         return parse(
                 columnId,
                 ColumnLayout.of(Bytes.of(stored)),

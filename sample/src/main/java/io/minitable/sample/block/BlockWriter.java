@@ -1,12 +1,10 @@
 package io.minitable.sample.block;
 
-import io.minitable.core.ColumnType;
-
-import io.minitable.core.Cells;
-
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.minitable.core.Cells;
 import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.BlockFooter;
@@ -86,10 +84,14 @@ public final class BlockWriter {
     }
 
     private boolean nextIsNumeric() {
-  return schema.columns().get(footer.getSectionsCount() - Block.OWN_COLUMNS).type().kind() == ColumnType.Kind.NUMERIC;
-}
+        return schema.columns()
+                        .get(footer.getSectionsCount() - Block.OWN_COLUMNS)
+                        .type()
+                        .kind()
+                == ColumnType.Kind.NUMERIC;
+    }
 
-void add(ColumnBuilder column) {
+    void add(ColumnBuilder column) {
         switch (column) {
             case ColumnBuilder.Integers integers -> addSection(integers.encode(), 0);
             case ColumnBuilder.Floats floats -> addSection(floats.encode(), 0);
@@ -98,7 +100,9 @@ void add(ColumnBuilder column) {
     }
 
     void addStrings(ByteValues values, Dictionaries.@Nullable Entry coding) {
-        if (nextIsNumeric()) { addSection(encodeNumerics(values), 0); } else if (coding == null) {
+        if (nextIsNumeric()) {
+            addSection(encodeNumerics(values), 0);
+        } else if (coding == null) {
             addSection(PlainColumn.encode(values, footer.getWeight() >= COMPRESSED_WEIGHT), 0);
         } else {
             long[] codes = coding.dictionary().addAll(values);
@@ -108,16 +112,20 @@ void add(ColumnBuilder column) {
     }
 
     /** Most numerics with room for over 18 digits have fewer, and are then stored as integers. */
-private static byte[] encodeNumerics(ByteValues cells) {
-  long[] numbers = new long[cells.rowCount()];
-  for (int row = 0; row < numbers.length; row++) {
-    if (cells.lengths[row] > Long.BYTES) { return PlainColumn.encode(cells, false); }
-    numbers[row] = cells.lengths[row] == 0 ? 0 : Cells.readLong(cells.arrays[row], cells.offsets[row], cells.lengths[row]);
-  }
-  return ColumnLayout.inPlaceOfCells(IntegerColumn.encode(numbers, cells.nulls, numbers.length));
-}
+    private static byte[] encodeNumerics(ByteValues cells) {
+        long[] numbers = new long[cells.rowCount()];
+        for (int row = 0; row < numbers.length; row++) {
+            if (cells.lengths[row] > Long.BYTES) {
+                return PlainColumn.encode(cells, false);
+            }
+            numbers[row] = cells.lengths[row] == 0
+                    ? 0
+                    : Cells.readLong(cells.arrays[row], cells.offsets[row], cells.lengths[row]);
+        }
+        return ColumnLayout.inPlaceOfCells(IntegerColumn.encode(numbers, cells.nulls, numbers.length));
+    }
 
-void addCodes(ColumnBuilder.Integers codes, Dictionaries.Entry coding) {
+    void addCodes(ColumnBuilder.Integers codes, Dictionaries.Entry coding) {
         addSection(codes.encode(), coding.number());
     }
 

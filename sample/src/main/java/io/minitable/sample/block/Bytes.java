@@ -24,6 +24,9 @@ public final class Bytes {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
+    public static final int MAX_WINDOW = 32 << 10;
+    private static final ThreadLocal<byte[]> WINDOWS = ThreadLocal.withInitial(() -> new byte[MAX_WINDOW]);
+
     private final byte @Nullable [] array;
     private final int start;
     private final MemorySegment segment;
@@ -54,6 +57,34 @@ public final class Bytes {
         return size;
     }
 
+    /** The array in which they lie from {@link #start} on, if they are in the heap. */
+    byte @Nullable [] array() {
+        return array;
+    }
+
+    int start() {
+        return start;
+    }
+
+    /** An array of {@link #MAX_WINDOW} bytes that begins with a copy of some. The calling thread has it until its next call. */
+    public byte[] window(int offset, int length) {
+        byte[] window = WINDOWS.get();
+        get(offset, window, 0, length);
+        return window;
+    }
+
+    public static char charAt(byte[] array, int offset) {
+        return (char) CHARS.get(array, offset);
+    }
+
+    public static int intAt(byte[] array, int offset) {
+        return (int) INTS.get(array, offset);
+    }
+
+    public static long longAt(byte[] array, int offset) {
+        return (long) LONGS.get(array, offset);
+    }
+
     public Bytes slice(int from, int length) {
         return array == null ? of(segment.asSlice(from, length)) : new Bytes(array, start + from, segment, length);
     }
@@ -68,15 +99,15 @@ public final class Bytes {
     }
 
     public char getChar(int offset) {
-        return array == null ? segment.get(CHAR, offset) : (char) CHARS.get(array, start + offset);
+        return array == null ? segment.get(CHAR, offset) : charAt(array, start + offset);
     }
 
     public int getInt(int offset) {
-        return array == null ? segment.get(INT, offset) : (int) INTS.get(array, start + offset);
+        return array == null ? segment.get(INT, offset) : intAt(array, start + offset);
     }
 
     public long getLong(int offset) {
-        return array == null ? segment.get(LONG, offset) : (long) LONGS.get(array, start + offset);
+        return array == null ? segment.get(LONG, offset) : longAt(array, start + offset);
     }
 
     public void setByte(int offset, byte value) {

@@ -1,7 +1,7 @@
 package io.minitable.sample.block;
 
 /** A column whose values are strings of bytes. */
-public sealed interface BytesColumn extends BlockColumn permits CodedColumn, PlainColumn {
+public sealed interface BytesColumn extends BlockColumn permits CodedColumn, PlainColumn, IndirectColumn {
     Reader reader();
 
     /** One thread's place in the column. It is quickest when the rows rise. */

@@ -6,42 +6,10 @@ package io.minitable.sample.block;
  * their values. The code of a NULL row means nothing, and need not be in the dictionary.
  */
 public record CodedColumn(IntegerColumn codes, Dictionary dictionary) implements BytesColumn {
-    /** A column of these values, which are added to the dictionary if it lacks them. */
-    public static CodedColumn of(ByteValues values, Dictionary dictionary) {
-        return new CodedColumn(
-                IntegerColumn.of(dictionary.addAll(values), values.nulls, values.rowCount()), dictionary);
-    }
 
     @Override
     public Reader reader() {
-        return new Reader() {
-            private byte[] value = {};
-            private long code = -1;
-
-            @Override
-            public void seek(int row) {
-                long wanted = codes.get(row);
-                if (wanted != code) {
-                    code = wanted;
-                    value = dictionary.get((int) wanted);
-                }
-            }
-
-            @Override
-            public byte[] bytes() {
-                return value;
-            }
-
-            @Override
-            public int offset() {
-                return 0;
-            }
-
-            @Override
-            public int length() {
-                return value.length;
-            }
-        };
+        return new IndirectColumn(codes, code -> dictionary.get((int) code)).reader();
     }
 
     @Override

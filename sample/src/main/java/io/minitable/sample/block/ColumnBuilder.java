@@ -112,12 +112,14 @@ sealed interface ColumnBuilder {
         @Override
         public void copy(BlockColumn source, int[] from, int[] to) {
             if (source instanceof IntegerColumn numerics) {
-  for (int i = 0; i < from.length; i++) {
-    if (!numerics.nulls().get(from[i])) { values.set(to[i], Cells.encode(numerics.get(from[i]))); }
-  }
-  return;
-}
-BytesColumn.Reader cells = ((BytesColumn) source).reader();
+                for (int i = 0; i < from.length; i++) {
+                    if (!numerics.nulls().get(from[i])) {
+                        values.set(to[i], Cells.encode(numerics.get(from[i])));
+                    }
+                }
+                return;
+            }
+            BytesColumn.Reader cells = ((BytesColumn) source).reader();
             Nulls absent = source.nulls();
             for (int i = 0; i < from.length; i++) {
                 if (!absent.get(from[i])) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 record ColumnLayout(int rowCount, int width, long min, long max, Nulls nulls, Bytes values, long sizeBytes) {
 
     private static final int HEADER_BYTES = 32;
-private static final int IN_PLACE_OF_CELLS = 12;
+    private static final int IN_PLACE_OF_CELLS = 12;
 
     static ColumnLayout of(Bytes bytes) {
         int rowCount = bytes.getInt(0);
@@ -31,11 +31,16 @@ private static final int IN_PLACE_OF_CELLS = 12;
         return of(Bytes.of(bytes));
     }
 
-    static byte[] inPlaceOfCells(byte[] integers) { integers[IN_PLACE_OF_CELLS] = 1; return integers; }
+    static byte[] inPlaceOfCells(byte[] integers) {
+        integers[IN_PLACE_OF_CELLS] = 1;
+        return integers;
+    }
 
-static boolean isInPlaceOfCells(Bytes column) { return column.getByte(IN_PLACE_OF_CELLS) == 1; }
+    static boolean isInPlaceOfCells(Bytes column) {
+        return column.getByte(IN_PLACE_OF_CELLS) == 1;
+    }
 
-/** A buffer with all but the values written, and room for exactly those. */
+    /** A buffer with all but the values written, and room for exactly those. */
     static ByteBuffer begin(int rowCount, long @Nullable [] nulls, int width, long min, long max, int valueBytes) {
         int nullCount = nulls == null ? 0 : Bitmaps.count(nulls);
         int bitmapBytes = bitmapBytes(rowCount, nullCount);

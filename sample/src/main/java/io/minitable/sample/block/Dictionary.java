@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Dictionary {
     private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
     private static final AtomicLong LAST_ID = new AtomicLong();
-    private static final int FIRST_ENTRIES = 8; private static final int CACHED_ENTRIES = 1 << 14;
+    private static final int FIRST_ENTRIES = 8;
+    private static final int CACHED_ENTRIES = 1 << 14;
 
     private final long id = LAST_ID.incrementAndGet();
     private final Memory memory;
@@ -79,65 +80,91 @@ public final class Dictionary {
         bytes.get(start(code), out, outOffset, length(code));
     }
 
-/** The code of a value, or -1 if it has none yet. */
-public synchronized int find(byte[] value) { return codeIn(slotOf(hash(value, 0, value.length), value, 0, value.length)); }
-
-private int codeIn(int slot) { return (int) slots.getLong(slot) - 1; }
-
-/** The code of a value, which is added if it is new. */
-public synchronized int add(byte[] source, int offset, int length) { return codeOf(hash(source, offset, length), source, offset, length); }
-
-/** Gives the strings that are here their codes, if those are below a limit. */
-public synchronized void findAll(StringBatch batch, int limit) {
-  fetch(batch);
-  for (int i = 0; i < batch.count; i++) {
-    int code = codeIn(slotOf(batch.hashes[i], batch.bytes, batch.starts[i], batch.starts[i + 1] - batch.starts[i]));
-    batch.codes[i] = code < limit ? code : -1;
-  }
-}
-
-/** Gives the strings that have no code theirs plus {@code first}. Those that are new are added. */
-public synchronized void addAll(StringBatch batch, int first) {
-  fetch(batch);
-  for (int i = 0; i < batch.count; i++) {
-    if (batch.codes[i] < 0) {
-      batch.codes[i] = first + codeOf(batch.hashes[i], batch.bytes, batch.starts[i], batch.starts[i + 1] - batch.starts[i]);
+    /** The code of a value, or -1 if it has none yet. */
+    public synchronized int find(byte[] value) {
+        return codeIn(slotOf(hash(value, 0, value.length), value, 0, value.length));
     }
-  }
-}
 
-/** Reads what the look-ups will, in loops whose loads do not wait for each other. */
-private void fetch(StringBatch batch) { if (size < CACHED_ENTRIES) { return; } int[] fetched = batch.fetched;
-  Bytes table = slots;
-  Bytes ends = starts;
-  Bytes values = bytes;
-  int mask = table.size() - 1;
-  for (int i = 0; i < batch.count; i++) { fetched[i] = table.getInt(batch.hashes[i] * Long.BYTES & mask); }
-  for (int i = 0; i < batch.count; i++) { fetched[i] = ends.getInt(fetched[i] * Integer.BYTES); }
-  for (int i = 0; i < batch.count; i++) { fetched[i] = values.getByte(Math.max(0, fetched[i] - 1)); }
-}
+    private int codeIn(int slot) {
+        return (int) slots.getLong(slot) - 1;
+    }
 
-/** The code of each row. It takes the lock for a few rows at a time, so that nobody waits long. */
-long[] addAll(ByteValues values) {
-  long[] codes = new long[values.rowCount()];
-  var batch = new StringBatch();
-  for (int row = 0; row < codes.length; row++) {
-    if (!Bitmaps.get(values.nulls, row)) { batch.add(row, values.arrays[row], values.offsets[row], values.lengths[row]); }
-    if (batch.isFull() || row == codes.length - 1) { addAll(batch, 0); batch.drainTo(codes); }
-  }
-  return codes;
-}
+    /** The code of a value, which is added if it is new. */
+    public synchronized int add(byte[] source, int offset, int length) {
+        return codeOf(hash(source, offset, length), source, offset, length);
+    }
 
-/** The code here of each entry of another, which is added if it is new. */
-public long[] addAll(Dictionary other) {
-  long[] codes = new long[other.size];
-  var batch = new StringBatch();
-  for (int code = 0; code < codes.length; code++) {
-    batch.add(code, other, code);
-    if (batch.isFull() || code == codes.length - 1) { addAll(batch, 0); batch.drainTo(codes); }
-  }
-  return codes;
-}
+    /** Gives the strings that are here their codes, if those are below a limit. */
+    public synchronized void findAll(StringBatch batch, int limit) {
+        fetch(batch);
+        for (int i = 0; i < batch.count; i++) {
+            int code = codeIn(
+                    slotOf(batch.hashes[i], batch.bytes, batch.starts[i], batch.starts[i + 1] - batch.starts[i]));
+            batch.codes[i] = code < limit ? code : -1;
+        }
+    }
+
+    /** Gives the strings that have no code theirs plus {@code first}. Those that are new are added. */
+    public synchronized void addAll(StringBatch batch, int first) {
+        fetch(batch);
+        for (int i = 0; i < batch.count; i++) {
+            if (batch.codes[i] < 0) {
+                batch.codes[i] = first
+                        + codeOf(batch.hashes[i], batch.bytes, batch.starts[i], batch.starts[i + 1] - batch.starts[i]);
+            }
+        }
+    }
+
+    /** Reads what the look-ups will, in loops whose loads do not wait for each other. */
+    private void fetch(StringBatch batch) {
+        if (size < CACHED_ENTRIES) {
+            return;
+        }
+        int[] fetched = batch.fetched;
+        Bytes table = slots;
+        Bytes ends = starts;
+        Bytes values = bytes;
+        int mask = table.size() - 1;
+        for (int i = 0; i < batch.count; i++) {
+            fetched[i] = table.getInt(batch.hashes[i] * Long.BYTES & mask);
+        }
+        for (int i = 0; i < batch.count; i++) {
+            fetched[i] = ends.getInt(fetched[i] * Integer.BYTES);
+        }
+        for (int i = 0; i < batch.count; i++) {
+            fetched[i] = values.getByte(Math.max(0, fetched[i] - 1));
+        }
+    }
+
+    /** The code of each row. It takes the lock for a few rows at a time, so that nobody waits long. */
+    long[] addAll(ByteValues values) {
+        long[] codes = new long[values.rowCount()];
+        var batch = new StringBatch();
+        for (int row = 0; row < codes.length; row++) {
+            if (!Bitmaps.get(values.nulls, row)) {
+                batch.add(row, values.arrays[row], values.offsets[row], values.lengths[row]);
+            }
+            if (batch.isFull() || row == codes.length - 1) {
+                addAll(batch, 0);
+                batch.drainTo(codes);
+            }
+        }
+        return codes;
+    }
+
+    /** The code here of each entry of another, which is added if it is new. */
+    public long[] addAll(Dictionary other) {
+        long[] codes = new long[other.size];
+        var batch = new StringBatch();
+        for (int code = 0; code < codes.length; code++) {
+            batch.add(code, other, code);
+            if (batch.isFull() || code == codes.length - 1) {
+                addAll(batch, 0);
+                batch.drainTo(codes);
+            }
+        }
+        return codes;
+    }
 
     private int codeOf(int hash, byte[] source, int offset, int length) {
         int slot = slotOf(hash, source, offset, length);
@@ -162,17 +189,17 @@ public long[] addAll(Dictionary other) {
         for (int slot = hash * Long.BYTES & mask; ; slot = (slot + Long.BYTES) & mask) {
             long entry = table.getLong(slot);
             int code = (int) entry - 1;
-            if (entry == 0
-                    || ((int) (entry >>> Integer.SIZE) == hash
-                            && has(code, source, offset, length))) {
+            if (entry == 0 || ((int) (entry >>> Integer.SIZE) == hash && has(code, source, offset, length))) {
                 return slot;
             }
         }
     }
 
-    public boolean has(int code, byte[] source, int offset, int length) { return length(code) == length && bytes.matches(start(code), source, offset, length); }
+    public boolean has(int code, byte[] source, int offset, int length) {
+        return length(code) == length && bytes.matches(start(code), source, offset, length);
+    }
 
-private void append(int code, byte[] source, int offset, int length) {
+    private void append(int code, byte[] source, int offset, int length) {
         int at = (code + 1) * Integer.BYTES;
         int start = start(code);
         int end = Math.addExact(start, length);

@@ -68,11 +68,9 @@ public final class FloatColumn implements BlockColumn {
                 : Double.longBitsToDouble(values.getLong(row * Long.BYTES));
     }
 
-    /** Puts the numbers of {@code count} rows at the start of {@code out}. */
-    public void read(int from, int count, double[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = get(from + i);
-        }
+    /** Puts the stored bits of {@code count} of some rows, from position {@code from}, at the start of {@code out}. */
+    public void gather(int[] rows, int from, int count, long[] out) {
+        Unpacker.gather(values, width, 0, rows, from, count, out);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.minitable.sample.block;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers, each {@link #base} plus an unsigned value of {@link #width} bytes. A NULL row holds {@link #min}. */
@@ -86,42 +85,17 @@ public final class IntegerColumn implements BlockColumn {
     }
 
     public long get(int row) {
-        return base
-                + switch (width) {
-                    case 0 -> 0;
-                    case 1 -> values.getByte(row);
-                    case 2 -> values.getChar(row * Character.BYTES);
-                    case 4 -> Integer.toUnsignedLong(values.getInt(row * Integer.BYTES));
-                    default -> values.getLong(row * Long.BYTES);
-                };
+        return base + Unpacker.at(values, width, row);
     }
 
     /** Puts the numbers of {@code count} rows at the start of {@code out}. */
     public void read(int from, int count, long[] out) {
-        Bytes stored = values.slice(from * width, count * width);
-        switch (width) {
-            case 0 -> Arrays.fill(out, 0, count, base);
-            case 1 -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = base + stored.getByte(i);
-                }
-            }
-            case 2 -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = base + stored.getChar(i * Character.BYTES);
-                }
-            }
-            case 4 -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = base + Integer.toUnsignedLong(stored.getInt(i * Integer.BYTES));
-                }
-            }
-            default -> {
-                for (int i = 0; i < count; i++) {
-                    out[i] = stored.getLong(i * Long.BYTES);
-                }
-            }
-        }
+        Unpacker.read(values, width, base, from, count, out);
+    }
+
+    /** Does the same for {@code count} of some rows, from position {@code from}. */
+    public void gather(int[] rows, int from, int count, long[] out) {
+        Unpacker.gather(values, width, base, rows, from, count, out);
     }
 
     @Override

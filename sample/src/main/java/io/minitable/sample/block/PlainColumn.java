@@ -1,6 +1,5 @@
 package io.minitable.sample.block;
 
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -16,9 +15,8 @@ import java.util.List;
  */
 public final class PlainColumn implements BytesColumn {
     private static final int MAX_PAGE_ROWS = 1024;
-    private static final int FULL_PAGE_BYTES = 128 << 10;
+    private static final int FULL_PAGE_BYTES = 16 << 10;
     private static final int PAGE_ENTRY_BYTES = 3 * Integer.BYTES;
-    private static final int COMPRESSION_LEVEL = 1;
 
     private final ColumnLayout layout;
     private final int pageCount;
@@ -88,7 +86,7 @@ public final class PlainColumn implements BytesColumn {
 
     /** A gain of under an eighth is not worth what every scan would pay for it. */
     private static Page compress(Page page) {
-        byte[] packed = Zstd.compress(ColumnLayout.arrayOf(page.stored), COMPRESSION_LEVEL);
+        byte[] packed = Compression.compress(ColumnLayout.arrayOf(page.stored));
         return packed.length < page.plainBytes - page.plainBytes / 8
                 ? new Page(page.endRow, page.plainBytes, ByteBuffer.wrap(packed))
                 : page;
@@ -146,7 +144,7 @@ public final class PlainColumn implements BytesColumn {
             } else {
                 packed = withRoom(packed, storedBytes);
                 pages.get(start, packed, 0, storedBytes);
-                Zstd.decompressByteArray(page, 0, plainBytes, packed, 0, storedBytes);
+                Compression.decompress(packed, storedBytes, page, plainBytes);
             }
             firstRow = entry(number - 1, 0);
             endRow = entry(number, 0);

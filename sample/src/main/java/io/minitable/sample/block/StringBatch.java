@@ -10,7 +10,8 @@ public final class StringBatch {
     final int[] starts = new int[MAX_STRINGS + 1];
     final int[] hashes = new int[MAX_STRINGS];
     final int[] codes = new int[MAX_STRINGS];
-    final int[] fetched = new int[MAX_STRINGS]; private final int[] places = new int[MAX_STRINGS];
+    final int[] fetched = new int[MAX_STRINGS];
+    private final int[] places = new int[MAX_STRINGS];
     byte[] bytes = {};
     int count;
 

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockResult implements DerivedCache.Entry {
     private static final double MAX_DISTINCT_SHARE = 0.95;
-    
-/** Fewer rows than this do not show whether values repeat. */
-private static final int MIN_ROWS_TO_JUDGE = 4096;
 
-private static final int BYTES_A_FAILURE = 4096;
+    /** Fewer rows than this do not show whether values repeat. */
+    private static final int MIN_ROWS_TO_JUDGE = 4096;
+
+    private static final int BYTES_A_FAILURE = 4096;
 
     record Key(long derivation, long source) {}
 
@@ -107,8 +106,7 @@ private static final int BYTES_A_FAILURE = 4096;
     private boolean isPlain(@Nullable Known old, int addedRows, Dictionary distinct) {
         return derivation.result.form() == Form.BYTES
                 && ((old != null && old.column instanceof PlainColumn)
-                        || (addedRows >= MIN_ROWS_TO_JUDGE
-                                && distinct.size() > MAX_DISTINCT_SHARE * addedRows)
+                        || (addedRows >= MIN_ROWS_TO_JUDGE && distinct.size() > MAX_DISTINCT_SHARE * addedRows)
                         || derivation.sizeBytes() + distinct.valueBytes() > maxDictionaryBytes);
     }
 

@@ -1,7 +1,5 @@
 package io.minitable.sample.derive;
 
-import org.jspecify.annotations.Nullable;
-
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.Memory;
 import io.minitable.sample.scan.Unsupported;
@@ -13,6 +11,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** An expression that is ready for the engine, with the one dictionary of its strings. Any thread may use it. */
 final class Derivation implements DerivedCache.Entry {
@@ -31,24 +30,23 @@ final class Derivation implements DerivedCache.Entry {
     final Carrier result;
     final String sql;
     final Optional<LikePattern> like;
-    
-/** The call that it is, or is a function of. */
-final Optional<SplitPart> split;
 
-/** That function, if it is more than the call. Its input is the call's result. */
-final @Nullable Derivation ofSplit;
+    /** The call that it is, or is a function of. */
+    final Optional<SplitPart> split;
 
-/** The one that is in the cache: this, or the one whose {@link #ofSplit} this is. */
-final Derivation owner;
+    /** That function, if it is more than the call. Its input is the call's result. */
+    final @Nullable Derivation ofSplit;
 
-
-
+    /** The one that is in the cache: this, or the one whose {@link #ofSplit} this is. */
+    final Derivation owner;
 
     final Dictionary strings = new Dictionary(Memory.HEAP);
 
-    Derivation(Scalar expression) { this(expression, null); }
+    Derivation(Scalar expression) {
+        this(expression, null);
+    }
 
-private Derivation(Scalar expression, @Nullable Derivation owner) {
+    private Derivation(Scalar expression, @Nullable Derivation owner) {
         if (Scalars.isVolatile(expression)) {
             throw new Unsupported("a volatile function");
         }
@@ -60,18 +58,24 @@ private Derivation(Scalar expression, @Nullable Derivation owner) {
         this.result = Carrier.of(expression.type());
         this.like = LikePattern.of(expression);
         this.owner = owner == null ? this : owner;
-this.split = owner == null ? SplitPart.in(expression) : Optional.empty();
-this.ofSplit = split.filter(part -> !part.call.equals(expression)).map(part -> new Derivation(part.without(expression), this)).orElse(null);
+        this.split = owner == null ? SplitPart.in(expression) : Optional.empty();
+        this.ofSplit = split.filter(part -> !part.call.equals(expression))
+                .map(part -> new Derivation(part.without(expression), this))
+                .orElse(null);
         this.sql = result.packed(DuckDbSql.scalar(expression, variable -> {
             int position = variables.indexOf(variable);
             return inputs.get(position).unpacked("p" + position);
         }));
     }
 
-Optional<SplitPart> asSplit() { return ofSplit == null ? split : Optional.empty(); }
+    Optional<SplitPart> asSplit() {
+        return ofSplit == null ? split : Optional.empty();
+    }
 
     @Override
     public long sizeBytes() {
-        return (long) BYTES_A_CHARACTER * sql.length() + strings.sizeBytes() + (ofSplit == null ? 0 : ofSplit.sizeBytes());
+        return (long) BYTES_A_CHARACTER * sql.length()
+                + strings.sizeBytes()
+                + (ofSplit == null ? 0 : ofSplit.sizeBytes());
     }
 }

@@ -91,7 +91,7 @@ final class Evaluator {
             this.findsFailures = findsFailures;
             this.outcomes = new Outcomes(rows.length, derivation.result, strings);
             boolean inJava = derivation.like.isPresent() || derivation.asSplit().isPresent();
-this.inputs = IntStream.range(0, inJava ? 0 : columns.size())
+            this.inputs = IntStream.range(0, inJava ? 0 : columns.size())
                     .mapToObj(i -> new InputVector(
                             derivation.inputs.get(i), columns.get(i), Math.min(rows.length, MAX_CALL_ROWS)))
                     .toList();
@@ -100,8 +100,13 @@ this.inputs = IntStream.range(0, inJava ? 0 : columns.size())
         /** Returns whether every position in the range got its outcome. */
         boolean run(int from, int to) {
             if (derivation.like.isPresent()) {
-                match(derivation.like.get()); return true; }
-if (derivation.asSplit().isPresent()) { cut(derivation.asSplit().get()); return true; }
+                match(derivation.like.get());
+                return true;
+            }
+            if (derivation.asSplit().isPresent()) {
+                cut(derivation.asSplit().get());
+                return true;
+            }
             for (int start = from; start < to; ) {
                 int end = gather(start, Math.min(to, start + MAX_CALL_ROWS));
                 try {
@@ -122,17 +127,21 @@ if (derivation.asSplit().isPresent()) { cut(derivation.asSplit().get()); return 
         }
 
         private void match(LikePattern pattern) {
-  pattern.match(texts(), rows, outcomes.words, Evaluator.this::throwIfCancelled);
-}
+            pattern.match(texts(), rows, outcomes.words, Evaluator.this::throwIfCancelled);
+        }
 
-private void cut(SplitPart split) { split.cut(texts(), rows, outcomes::setString); }
+        private void cut(SplitPart split) {
+            split.cut(texts(), rows, outcomes::setString);
+        }
 
-/** The only input, whose NULLs give NULLs. */
-private BytesColumn texts() {
-  Nulls nulls = columns.getFirst().nulls();
-  for (int i = 0; nulls.any() && i < rows.length; i++) { outcomes.nulls.set(i, nulls.get(rows[i])); }
-  return (BytesColumn) columns.getFirst();
-}
+        /** The only input, whose NULLs give NULLs. */
+        private BytesColumn texts() {
+            Nulls nulls = columns.getFirst().nulls();
+            for (int i = 0; nulls.any() && i < rows.length; i++) {
+                outcomes.nulls.set(i, nulls.get(rows[i]));
+            }
+            return (BytesColumn) columns.getFirst();
+        }
 
         private int gather(int from, int to) {
             int end = from;

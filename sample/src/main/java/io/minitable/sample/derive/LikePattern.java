@@ -1,24 +1,12 @@
 package io.minitable.sample.derive;
 
-import java.util.Comparator;
-
-import java.util.Collections;
-
-import java.util.Arrays;
-
-import java.nio.ByteOrder;
-
-import java.nio.ByteBuffer;
-
-import io.minitable.sample.block.PlainColumn;
-
-import io.minitable.sample.block.BytesColumn;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import io.minitable.sample.block.BytesColumn;
+import io.minitable.sample.block.PlainColumn;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -26,7 +14,12 @@ import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.value.PgType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,19 +33,21 @@ import java.util.Optional;
 final class LikePattern {
     private static final long ONES = 0x0101_0101_0101_0101L;
 
-/** Rows that lie further apart than this are matched one by one. */
-private static final int MAX_GAP = 8;
+    /** Rows that lie further apart than this are matched one by one. */
+    private static final int MAX_GAP = 8;
 
-private static final String DOTTED_I = bytesOf("\u0130");
+    private static final String DOTTED_I = bytesOf("\u0130");
     private static final String KELVIN = bytesOf("\u212A");
 
     /** What lies before, between and after the wildcards, with a character for each byte. */
     private final List<String> parts;
 
-    private final String longest; private final boolean lowersText;
+    private final String longest;
+    private final boolean lowersText;
 
     private LikePattern(List<String> parts, boolean lowersText) {
-        this.parts = parts; this.longest = Collections.max(parts, Comparator.comparingInt(String::length));
+        this.parts = parts;
+        this.longest = Collections.max(parts, Comparator.comparingInt(String::length));
         this.lowersText = lowersText;
     }
 
@@ -113,51 +108,56 @@ private static final String DOTTED_I = bytesOf("\u0130");
     }
 
     /** Writes 1 for each of some rising rows whose text matches. */
-void match(BytesColumn texts, int[] rows, long[] results, Runnable checkpoint) {
-  BytesColumn.Reader cells = texts.reader();
-  for (int i = 0; i < rows.length; ) {
-    checkpoint.run();
-    if (cells instanceof PlainColumn.PageReader page) {
-      page.seek(rows[i]);
-      int end = i;
-      while (end < rows.length && rows[end] < page.endRow()) { end++; }
-      matchIn(page, rows, i, end, results, checkpoint);
-      i = end;
-    } else {
-      results[i] = texts.nulls().get(rows[i]) ? 0 : matchAt(cells, rows[i]);
-      i++;
+    void match(BytesColumn texts, int[] rows, long[] results, Runnable checkpoint) {
+        BytesColumn.Reader cells = texts.reader();
+        for (int i = 0; i < rows.length; ) {
+            checkpoint.run();
+            if (cells instanceof PlainColumn.PageReader page) {
+                page.seek(rows[i]);
+                int end = i;
+                while (end < rows.length && rows[end] < page.endRow()) {
+                    end++;
+                }
+                matchIn(page, rows, i, end, results, checkpoint);
+                i = end;
+            } else {
+                results[i] = texts.nulls().get(rows[i]) ? 0 : matchAt(cells, rows[i]);
+                i++;
+            }
+        }
     }
-  }
-}
 
-/** One search of a whole page for the longest part finds the few rows that can match. */
-private void matchIn(PlainColumn.PageReader page, int[] rows, int from, int to, long[] results, Runnable checkpoint) {
-  int first = page.startOf(rows[from]);
-  boolean isDense = MAX_GAP * (to - from) > rows[to - 1] - rows[from];
-  String all = isDense ? textOf(page.bytes(), first, page.startOf(rows[to - 1] + 1) - first) : "";
-  boolean searches = isDense && !(lowersText && (all.contains(DOTTED_I) || all.contains(KELVIN)));
-  int found = -1;
-  for (int i = from; i < to; i++) {
-    int start = page.startOf(rows[i]) - first;
-    if (searches && found < start) {
-      found = all.indexOf(longest, start);
-      if (found < 0) { return; }
+    /** One search of a whole page for the longest part finds the few rows that can match. */
+    private void matchIn(
+            PlainColumn.PageReader page, int[] rows, int from, int to, long[] results, Runnable checkpoint) {
+        int first = page.startOf(rows[from]);
+        boolean isDense = MAX_GAP * (to - from) > rows[to - 1] - rows[from];
+        String all = isDense ? textOf(page.bytes(), first, page.startOf(rows[to - 1] + 1) - first) : "";
+        boolean searches = isDense && !(lowersText && (all.contains(DOTTED_I) || all.contains(KELVIN)));
+        int found = -1;
+        for (int i = from; i < to; i++) {
+            int start = page.startOf(rows[i]) - first;
+            if (searches && found < start) {
+                found = all.indexOf(longest, start);
+                if (found < 0) {
+                    return;
+                }
+            }
+            if (!searches || found + longest.length() <= page.startOf(rows[i] + 1) - first) {
+                checkpoint.run();
+                results[i] = matchAt(page, rows[i]);
+            }
+        }
     }
-    if (!searches || found + longest.length() <= page.startOf(rows[i] + 1) - first) {
-      checkpoint.run();
-      results[i] = matchAt(page, rows[i]);
+
+    private int matchAt(BytesColumn.Reader cells, int row) {
+        cells.seek(row);
+        return matches(cells.bytes(), cells.offset(), cells.length()) ? 1 : 0;
     }
-  }
-}
 
-private int matchAt(BytesColumn.Reader cells, int row) {
-  cells.seek(row);
-  return matches(cells.bytes(), cells.offset(), cells.length()) ? 1 : 0;
-}
-
-boolean matches(byte[] source, int offset, int length) {
+    boolean matches(byte[] source, int offset, int length) {
         String text = textOf(source, offset, length);
-text = lowersText ? text.replace(DOTTED_I, "i").replace(KELVIN, "k") : text;
+        text = lowersText ? text.replace(DOTTED_I, "i").replace(KELVIN, "k") : text;
         if (parts.size() == 1) {
             return text.equals(parts.getFirst());
         }
@@ -169,16 +169,19 @@ text = lowersText ? text.replace(DOTTED_I, "i").replace(KELVIN, "k") : text;
         return at >= 0 && text.length() - at >= parts.getLast().length() && text.endsWith(parts.getLast());
     }
 
-/** A character for each byte, with ASCII letters in lower case if the pattern wants that. */
-private String textOf(byte[] source, int offset, int length) {
-  if (!lowersText) { return new String(source, offset, length, ISO_8859_1); }
-  byte[] copy = Arrays.copyOfRange(source, offset, offset + length + Long.BYTES); var lower = ByteBuffer.wrap(copy).order(ByteOrder.nativeOrder());
-  for (int at = 0; at < length; at += Long.BYTES) {
-    long eight = lower.getLong(at);
-    long low = eight & (0x7F * ONES);
-    long capitals = (low + (0x80 - 'A') * ONES) & ~(low + (0x7F - 'Z') * ONES) & ~eight & (ONES << 7);
-    lower.putLong(at, eight | capitals >>> 2);
-  }
-  return new String(copy, 0, length, ISO_8859_1);
-}
+    /** A character for each byte, with ASCII letters in lower case if the pattern wants that. */
+    private String textOf(byte[] source, int offset, int length) {
+        if (!lowersText) {
+            return new String(source, offset, length, ISO_8859_1);
+        }
+        byte[] copy = Arrays.copyOfRange(source, offset, offset + length + Long.BYTES);
+        var lower = ByteBuffer.wrap(copy).order(ByteOrder.nativeOrder());
+        for (int at = 0; at < length; at += Long.BYTES) {
+            long eight = lower.getLong(at);
+            long low = eight & (0x7F * ONES);
+            long capitals = (low + (0x80 - 'A') * ONES) & ~(low + (0x7F - 'Z') * ONES) & ~eight & (ONES << 7);
+            lower.putLong(at, eight | capitals >>> 2);
+        }
+        return new String(copy, 0, length, ISO_8859_1);
+    }
 }

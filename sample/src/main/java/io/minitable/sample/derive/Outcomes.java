@@ -23,7 +23,8 @@ final class Outcomes {
     final Map<Integer, MinitableException> failures = new HashMap<>();
 
     private final Carrier carrier;
-    private final Dictionary strings; private int lastCode = -1;
+    private final Dictionary strings;
+    private int lastCode = -1;
 
     /** Strings are added to the dictionary. */
     Outcomes(int count, Carrier carrier, Dictionary strings) {
@@ -32,11 +33,13 @@ final class Outcomes {
         this.strings = strings;
     }
 
-/** Texts in order of key often have the same part as the one before, which then needs no look-up. */
-void setString(int position, byte[] source, int offset, int length) {
-  if (lastCode < 0 || !strings.has(lastCode, source, offset, length)) { lastCode = strings.add(source, offset, length); }
-  words[position] = lastCode;
-}
+    /** Texts in order of key often have the same part as the one before, which then needs no look-up. */
+    void setString(int position, byte[] source, int offset, int length) {
+        if (lastCode < 0 || !strings.has(lastCode, source, offset, length)) {
+            lastCode = strings.add(source, offset, length);
+        }
+        words[position] = lastCode;
+    }
 
     int stringBytes() {
         return strings.valueBytes();

@@ -1,11 +1,10 @@
 package io.minitable.sample.derive;
 
-import io.minitable.sample.block.PlainColumn;
-
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.PlainColumn;
 import io.minitable.sample.scan.Computed;
 import io.minitable.sample.scan.Deriver;
 import io.minitable.sample.scan.Source;
@@ -76,10 +75,14 @@ public final class QueryDeriver implements Deriver, QuerySession {
     /** The inputs are the derivation's variables at the source's rows. */
     Computed compute(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
         if (derivation.ofSplit != null && inputs.getFirst() instanceof PlainColumn) {
-  Derivation split = derivationOf(derivation.split.orElseThrow().call);
-  return compute(derivation.ofSplit, List.of(compute(split, inputs, source, wanted).values()), source, wanted);
-}
-return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
+            Derivation split = derivationOf(derivation.split.orElseThrow().call);
+            return compute(
+                    derivation.ofSplit,
+                    List.of(compute(split, inputs, source, wanted).values()),
+                    source,
+                    wanted);
+        }
+        return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
     }
 
     Derivation derivationOf(Scalar expression) {

@@ -2,12 +2,11 @@ package io.minitable.sample.derive;
 
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.Bytes;
+import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.Nulls;
-import io.minitable.sample.block.PlainColumn;
-import java.util.Arrays;
 
 /** Moves words between arrays and the chosen rows of a column's memory. */
 final class Words {
@@ -20,21 +19,10 @@ final class Words {
     static void read(BlockColumn column, int[] rows, int from, int count, long[] out) {
         switch (column) {
             case IntegerColumn numbers when Selection.isAll(rows) -> numbers.read(from, count, out);
-            case IntegerColumn numbers ->
-                read(numbers.values(), numbers.width(), numbers.base(), rows, from, count, out);
-            case FloatColumn floats -> read(floats.values(), floats.width(), 0, rows, from, count, out);
+            case IntegerColumn numbers -> numbers.gather(rows, from, count, out);
+            case FloatColumn floats -> floats.gather(rows, from, count, out);
             case CodedColumn coded -> read(coded.codes(), rows, from, count, out);
-            case PlainColumn _ -> throw new IllegalArgumentException("plain values have no words");
-        }
-    }
-
-    private static void read(Bytes values, int width, long base, int[] rows, int from, int count, long[] words) {
-        switch (width) {
-            case 0 -> Arrays.fill(words, 0, count, base);
-            case 1 -> readBytes(values, base, rows, from, count, words);
-            case 2 -> readChars(values, base, rows, from, count, words);
-            case 4 -> readInts(values, base, rows, from, count, words);
-            default -> readLongs(values, rows, from, count, words);
+            case BytesColumn _ -> throw new IllegalArgumentException("plain values have no words");
         }
     }
 
@@ -55,30 +43,6 @@ final class Words {
     }
 
     // Each loop is a method, since the compiler does not inline the accessors in a branch that it has seldom seen.
-
-    private static void readBytes(Bytes values, long base, int[] rows, int from, int count, long[] words) {
-        for (int i = 0; i < count; i++) {
-            words[i] = base + values.getByte(rows[from + i]);
-        }
-    }
-
-    private static void readChars(Bytes values, long base, int[] rows, int from, int count, long[] words) {
-        for (int i = 0; i < count; i++) {
-            words[i] = base + values.getChar(rows[from + i] * Character.BYTES);
-        }
-    }
-
-    private static void readInts(Bytes values, long base, int[] rows, int from, int count, long[] words) {
-        for (int i = 0; i < count; i++) {
-            words[i] = base + Integer.toUnsignedLong(values.getInt(rows[from + i] * Integer.BYTES));
-        }
-    }
-
-    private static void readLongs(Bytes values, int[] rows, int from, int count, long[] words) {
-        for (int i = 0; i < count; i++) {
-            words[i] = values.getLong(rows[from + i] * Long.BYTES);
-        }
-    }
 
     private static void writeBytes(Bytes values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {

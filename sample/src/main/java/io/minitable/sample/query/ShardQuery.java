@@ -2,6 +2,7 @@ package io.minitable.sample.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.Requester;
@@ -20,6 +21,7 @@ import io.minitable.sample.store.ColumnShard;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragments;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One partial query on one shard. The pin is released as soon as the view is open, so no query holds a fold back. */
@@ -36,6 +38,8 @@ final class ShardQuery implements PageSource<ShardSession> {
     private final PinnedRead pin;
     private final ColumnShard shard;
     private final Consumer<MinitableException> stopper;
+    private final boolean isLarge;
+    private final Supplier<Fragment> fragment;
     private @Nullable ShardView view;
     private ScanExecutor.@Nullable Query execution;
 
@@ -57,22 +61,24 @@ final class ShardQuery implements PageSource<ShardSession> {
         this.pin = pin;
         this.shard = (ColumnShard) pin.store();
         this.stopper = stopper;
+        this.isLarge = shard.rowCount(pin.bandIds()) > HEAVY_ROWS;
+        this.fragment = Suppliers.memoize(() -> Fragments.decode(request.getQuery()));
     }
 
     @Override
     public boolean isHeavy() {
-        return view == null && shard.rowCount(pin.bandIds()) > HEAVY_ROWS;
+        return execution == null && isLarge && engines.executor().rowsToScan(fragment.get(), view()) > HEAVY_ROWS;
     }
 
     @Override
     public QueryPage next(ShardSession session) {
-        if (view == null) {
-            return firstPage(session, Fragments.decode(request.getQuery()), openView());
+        if (execution == null) {
+            return firstPage(session, fragment.get(), view());
         }
         try {
             return results == null ? page(session.worker().nextPage(PAGE_BYTES)) : page(results);
         } catch (Unsupported tooLate) {
-            return fallBack(session, Fragments.decode(request.getQuery()), view, tooLate).toBuilder()
+            return fallBack(session, fragment.get(), view(), tooLate).toBuilder()
                     .setRestarted(true)
                     .build();
         }
@@ -119,6 +125,10 @@ final class ShardQuery implements PageSource<ShardSession> {
                 .setReadAt(read.watermark())
                 .setRows(rows)
                 .setMore(more);
+    }
+
+    private ShardView view() {
+        return view == null ? openView() : view;
     }
 
     private ShardView openView() {

@@ -27,5 +27,8 @@ interface Accumulator {
     /** The results of {@code count} groups, leaving out those in the bitmap {@code nulls}. */
     BlockColumn column(int from, int count, long[] nulls);
 
+    /** Drops what only a running query needs. */
+    default void trim() {}
+
     long sizeBytes();
 }

@@ -1,8 +1,7 @@
 package io.minitable.sample.scan;
 
-import io.minitable.sql.tree.Scalar;
-
 import io.minitable.sample.block.Bitmaps;
+import io.minitable.sql.tree.Scalar;
 import java.util.Arrays;
 import java.util.List;
 
@@ -38,13 +37,15 @@ final class Aggregator implements Sink {
 
     private static Input compile(Compiler compiler, Groups.Input input) {
         Scalar first = input.arguments().getFirst();
-List<Expression> arguments = input.isInHalves() ? List.of(new WideHalf(first, false), new WideHalf(first, true)) : input.arguments().stream()
-                .map(argument -> input.pool() != null
-                        ? compiler.key(argument, input.pool())
-                        : Domain.of(argument) == Domain.BYTES
-                                ? new Strings(Compiler.unrelabelled(argument))
-                                : compiler.number(argument))
-                .toList();
+        List<Expression> arguments = input.isInHalves()
+                ? List.of(new WideHalf(first, false), new WideHalf(first, true))
+                : input.arguments().stream()
+                        .map(argument -> input.pool() != null
+                                ? compiler.key(argument, input.pool())
+                                : Domain.of(argument) == Domain.BYTES
+                                        ? new Strings(Compiler.unrelabelled(argument))
+                                        : compiler.number(argument))
+                        .toList();
         return new Input(arguments, input.nulls(), List.copyOf(input.states().values()));
     }
 

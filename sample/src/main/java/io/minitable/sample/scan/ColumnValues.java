@@ -2,7 +2,6 @@ package io.minitable.sample.scan;
 
 import io.minitable.core.Cells;
 import io.minitable.sample.block.BlockColumn;
-import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
@@ -37,54 +36,39 @@ final class ColumnValues implements Expression {
         switch (column) {
             case IntegerColumn numbers when numbers.width() == 0 -> out.fill(numbers.base());
             case IntegerColumn numbers -> {
-                gather(numbers.values(), numbers.width(), numbers.base(), batch.rows(), count, out.values);
+                if (batch.isUnbroken()) {
+                    numbers.read(batch.firstRow(), count, out.values);
+                } else {
+                    numbers.gather(batch.rows(), 0, count, out.values);
+                }
                 out.bounded(numbers.min(), numbers.max()).replaceNulls(numbers.min());
             }
-            case FloatColumn reals
-            when reals.width() == Float.BYTES -> gatherReals(reals.values(), batch.rows(), count, out.values);
-            case FloatColumn doubles -> gatherLongs(doubles.values(), batch.rows(), count, out.values);
+            case FloatColumn numbers -> {
+                numbers.gather(batch.rows(), 0, count, out.values);
+                if (numbers.width() == Float.BYTES) {
+                    widenReals(out.values, count);
+                }
+            }
             case BytesColumn numerics -> readCells(numerics.reader(), batch.rows(), out);
         }
         return out;
     }
 
-    private static void gather(Bytes stored, int width, long base, int[] rows, int count, long[] out) {
-        switch (width) {
-            case 1 -> gatherBytes(stored, base, rows, count, out);
-            case 2 -> gatherChars(stored, base, rows, count, out);
-            case 4 -> gatherInts(stored, base, rows, count, out);
-            default -> gatherLongs(stored, rows, count, out);
+    private static void widenReals(long[] bits, int count) {
+        for (int i = 0; i < count; i++) {
+            bits[i] = Double.doubleToRawLongBits(Float.intBitsToFloat((int) bits[i]));
         }
     }
 
-    private static void gatherBytes(Bytes stored, long base, int[] rows, int count, long[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = base + stored.getByte(rows[i]);
-        }
+    /** So that the expressions which are records are equal if they compute the same. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ColumnValues values && values.column.scalar().equals(column.scalar());
     }
 
-    private static void gatherChars(Bytes stored, long base, int[] rows, int count, long[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = base + stored.getChar(rows[i] * Character.BYTES);
-        }
-    }
-
-    private static void gatherInts(Bytes stored, long base, int[] rows, int count, long[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = base + Integer.toUnsignedLong(stored.getInt(rows[i] * Integer.BYTES));
-        }
-    }
-
-    private static void gatherLongs(Bytes stored, int[] rows, int count, long[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = stored.getLong(rows[i] * Long.BYTES);
-        }
-    }
-
-    private static void gatherReals(Bytes stored, int[] rows, int count, long[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = Double.doubleToRawLongBits(Float.intBitsToFloat(stored.getInt(rows[i] * Float.BYTES)));
-        }
+    @Override
+    public int hashCode() {
+        return column.scalar().hashCode();
     }
 
     private static void readCells(BytesColumn.Reader cells, int[] rows, Vector out) {

@@ -84,6 +84,11 @@ final class ConditionCompiler {
     }
 
     private @Nullable Condition nullTest(Scalar operand, boolean isNull) {
+        if (Compiler.unrelabelled(operand) instanceof Call choice
+                && choice.name().equals("case")
+                && !compiler.isNumber(choice)) {
+            return of(withNullTests(choice), isNull);
+        }
         if (compiler.isNumber(operand)) {
             Expression value = compiler.number(operand);
             return value instanceof ColumnValues column
@@ -93,6 +98,16 @@ final class ConditionCompiler {
         return Compiler.unrelabelled(operand) instanceof Variable variable
                 ? new Condition.NullColumn(new ColumnReference(variable), isNull)
                 : null;
+    }
+
+    /** The same {@code CASE}, giving whether its result is NULL. */
+    private static Call withNullTests(Call choice) {
+        List<Scalar> parts = new ArrayList<>(choice.arguments());
+        for (int i = 1; i < parts.size() - 1; i += 2) {
+            parts.set(i, isNull(parts.get(i)));
+        }
+        parts.set(parts.size() - 1, isNull(parts.getLast()));
+        return new Call("case", parts, SqlType.BOOLEAN);
     }
 
     /**

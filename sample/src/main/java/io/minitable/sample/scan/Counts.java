@@ -2,6 +2,7 @@ package io.minitable.sample.scan;
 
 import io.minitable.sample.block.BlockColumn;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** How many rows each group has. */
 final class Counts implements Accumulator {
@@ -11,6 +12,23 @@ final class Counts implements Accumulator {
         return counts[group];
     }
 
+    /** For each of some groups, its count less that in another. */
+    long[] less(@Nullable Counts other, int from, int count) {
+        long[] rest = Arrays.copyOfRange(counts, from, from + count);
+        for (int i = 0; other != null && i < count; i++) {
+            rest[i] -= other.counts[from + i];
+        }
+        return rest;
+    }
+
+    int nonZero() {
+        int found = 0;
+        for (long count : counts) {
+            found += (int) (-count >>> 63);
+        }
+        return found;
+    }
+
     void add(Updates rows, long sign) {
         if (rows.only() != Updates.SEVERAL) {
             counts[rows.only()] += sign * rows.count();
@@ -18,6 +36,10 @@ final class Counts implements Accumulator {
         }
         long[] totals = counts;
         int[] groups = rows.groups();
+        if (totals.length <= Stripes.MAX_GROUPS && rows.count() >= Stripes.MIN_ROWS) {
+            Stripes.count(groups, rows.count(), sign, totals);
+            return;
+        }
         for (int i = 0, count = rows.count(); i < count; i++) {
             totals[groups[i]] += sign;
         }

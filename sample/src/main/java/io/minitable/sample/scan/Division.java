@@ -33,6 +33,12 @@ record Division(Expression operand, long divisor, RoundingMode rounding) impleme
         return vector.bounded(low, high);
     }
 
+    /** Of a function that has an index, that is cheaper to compute and has few values too. */
+    @Override
+    public Expression index() {
+        return operand instanceof Expression.Mapped ? operand.index() : this;
+    }
+
     private boolean isQuick(Vector vector) {
         boolean symmetric = rounding == RoundingMode.DOWN || rounding == RoundingMode.HALF_UP;
         return vector.min >= (symmetric ? 0 : -SAFE) && vector.max < SAFE && divisor < SAFE;

@@ -41,15 +41,56 @@ interface Expression {
         }
     }
 
-    /** A function with no loop of its own, of a value that has few distinct ones. */
-    record Mapped(Expression operand, LongUnaryOperator function) implements Expression {
+    /** A function with no loop of its own, of a value that has few distinct ones. It is computed once for each. */
+    final class Mapped implements Expression {
+        private static final int MAX_KNOWN = 1 << 16;
+
+        private final Expression operand;
+        private final LongUnaryOperator function;
+        private long first;
+        private long[] known = {};
+
+        Mapped(Expression operand, LongUnaryOperator function) {
+            this.operand = operand;
+            this.function = function;
+        }
+
         @Override
         public Vector evaluate(Selection batch) {
             Vector vector = operand.evaluate(batch);
-            for (int i = 0; i < vector.count; i++) {
-                vector.values[i] = vector.isNull(i) ? 0 : function.applyAsLong(vector.values[i]);
+            long[] values = vector.values;
+            vector.tighten();
+            if (cover(vector)) {
+                for (int i = 0; i < vector.count; i++) {
+                    values[i] = known[(int) (values[i] - first)];
+                }
+            } else {
+                for (int i = 0; i < vector.count; i++) {
+                    values[i] = vector.isNull(i) ? 0 : function.applyAsLong(values[i]);
+                }
             }
             return vector.unbounded();
+        }
+
+        /** Lists the results between a batch's bounds, unless those are too many for its rows to repay. */
+        private boolean cover(Vector vector) {
+            if (vector.min >= first && vector.max < first + known.length) {
+                return true;
+            }
+            long low = known.length == 0 ? vector.min : Math.min(first, vector.min);
+            long high = known.length == 0 ? vector.max : Math.max(first + known.length - 1, vector.max);
+            if (low < -MAX_KNOWN || high > MAX_KNOWN || high - low - known.length > 8L * vector.count) {
+                return false;
+            }
+            long[] more = new long[(int) (high - low + 1)];
+            Arrays.setAll(
+                    more,
+                    i -> low + i >= first && low + i < first + known.length
+                            ? known[(int) (low + i - first)]
+                            : function.applyAsLong(low + i));
+            first = low;
+            known = more;
+            return true;
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.minitable.sample.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.BlockColumn;
@@ -33,6 +35,10 @@ final class Frame {
         this.source = source;
         this.block = block;
         this.wanted = wanted;
+    }
+
+    Block block() {
+        return requireNonNull(block);
     }
 
     Source source() {

@@ -27,6 +27,7 @@ final class GroupIndex {
     boolean cover(Vector[] numbers) {
         boolean grown = false;
         long cellCount = 1;
+        long before = origins[0];
         for (int i = 0; i < numbers.length; i++) {
             Vector number = numbers[i];
             if (number.min < Long.MIN_VALUE / 2 || number.max > Long.MAX_VALUE / 2) {
@@ -41,11 +42,19 @@ final class GroupIndex {
         if (cellCount > maxCells) {
             return false;
         }
-        cells = grown ? new int[(int) cellCount] : cells;
+        if (grown) {
+            int[] old = cells;
+            cells = new int[(int) cellCount];
+            // With one number the cells only move. A large dictionary grows block after block.
+            if (numbers.length == 1 && old.length > 0) {
+                cells[0] = old[0];
+                System.arraycopy(old, 1, cells, (int) (before - origins[0]) + 1, old.length - 1);
+            }
+        }
         return true;
     }
 
-    /** Growing forgets every cell, so it leaves room on the side that grew. */
+    /** Growing is dear, so it leaves room on the side that grew. */
     private void grow(int number, long min, long max) {
         long low = min;
         long high = max;
@@ -60,25 +69,32 @@ final class GroupIndex {
         extents[number] = LongMath.saturatedAdd(LongMath.saturatedSubtract(high, low), 2);
     }
 
-    /** Writes the cells of the first {@code count} rows. */
-    void locate(Vector[] numbers, int count, int[] places) {
-        for (int number = 0; number < numbers.length; number++) {
+    /** The cells of the first {@code count} rows, which take the place of the first vector's values. */
+    long[] locate(Vector[] numbers, int count) {
+        long[] places = numbers[0].values;
+        long first = origins[0];
+        numbers[0].replaceNulls(first);
+        for (int i = 0; i < count; i++) {
+            places[i] -= first;
+        }
+        for (int number = 1; number < numbers.length; number++) {
             numbers[number].replaceNulls(origins[number]);
             long[] values = numbers[number].values;
-            int origin = (int) origins[number];
-            int extent = number == 0 ? 0 : (int) extents[number];
+            long origin = origins[number];
+            long extent = extents[number];
             for (int i = 0; i < count; i++) {
-                places[i] = places[i] * extent + ((int) values[i] - origin);
+                places[i] = places[i] * extent + (values[i] - origin);
             }
         }
+        return places;
     }
 
     /** Writes the group of each cell, or -1, and says whether all were known. */
-    boolean lookUp(int[] places, int count, int[] groups) {
+    boolean lookUp(long[] places, int count, int[] groups) {
         int[] known = cells;
         int signs = 0;
         for (int i = 0; i < count; i++) {
-            int group = known[places[i]] - 1;
+            int group = known[(int) places[i]] - 1;
             groups[i] = group;
             signs |= group;
         }
@@ -86,14 +102,14 @@ final class GroupIndex {
     }
 
     /** Marks a cell whose group is about to be found, and says whether it is the first time. */
-    boolean claim(int place) {
-        boolean first = cells[place] == 0;
-        cells[place] = first ? -1 : cells[place];
+    boolean claim(long place) {
+        boolean first = cells[(int) place] == 0;
+        cells[(int) place] = first ? -1 : cells[(int) place];
         return first;
     }
 
-    void remember(int place, int group) {
-        cells[place] = group + 1;
+    void remember(long place, int group) {
+        cells[(int) place] = group + 1;
     }
 
     long sizeBytes() {

@@ -10,6 +10,7 @@ final class GroupTable {
 
     private static final long NULL_BITS = 0xFFFF_FFFFL;
     private static final int MAX_WORDS = 1 << 30;
+    private static final int CACHED_GROUPS = 1 << 14;
 
     /** Its own, as filling a table in the order of another with the same hash would take quadratic time. */
     private final long seed = ThreadLocalRandom.current().nextLong();
@@ -23,6 +24,10 @@ final class GroupTable {
 
     private int size;
     private boolean metNegativeZero;
+
+    /** Gives a use to the loads of {@link #fetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
 
     GroupTable(int keyCount) {
         if (keyCount > MAX_KEYS) {
@@ -71,9 +76,25 @@ final class GroupTable {
             }
             groups[i] = (int) (hash >>> Integer.SIZE);
         }
+        if (size > CACHED_GROUPS) {
+            fetch(groups, count);
+        }
         for (int i = 0; i < count; i++) {
             groups[i] = keyCount == 0 ? 0 : find(sought, i * stride, groups[i]);
         }
+    }
+
+    /** Reads what the look-ups will, in loops whose loads do not wait for each other. */
+    private void fetch(int[] hashes, int count) {
+        long[] table = slots;
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += table[hashes[i] & (table.length - 1)];
+        }
+        for (int i = 0; i < count; i++) {
+            sum += tuples[Math.max(0, (int) table[hashes[i] & (table.length - 1)] - 1) * stride];
+        }
+        fetched += sum;
     }
 
     static long mix(long value) {
@@ -136,7 +157,12 @@ final class GroupTable {
     /** Adds the groups of another table, and gives the number here of each. */
     int[] addAll(GroupTable other) {
         int[] groups = new int[other.size];
-        findAll(other.tuples, other.size, groups);
+        int[] some = new int[Math.min(other.size, Selection.BATCH_ROWS)];
+        for (int from = 0; from < other.size; from += some.length) {
+            int count = Math.min(some.length, other.size - from);
+            findAll(Arrays.copyOfRange(other.tuples, from * stride, (from + count) * stride), count, some);
+            System.arraycopy(some, 0, groups, from, count);
+        }
         metNegativeZero |= other.metNegativeZero;
         return groups;
     }

@@ -24,9 +24,8 @@ final class Grouping {
     private final List<StringPool> pools;
     private final Expression[] keys;
 
-    private final Vector[] vectors;
     private final long[] tuples;
-    private final int[] places = new int[Selection.BATCH_ROWS];
+
     private final int[] found = new int[Selection.BATCH_ROWS];
     private final long[] mask = Selection.newMask();
     private final Selection missed = new Selection();
@@ -34,7 +33,14 @@ final class Grouping {
     private final Deque<Way> ways = new ArrayDeque<>();
 
     /** Numbers that determine the keys, and the index that they have. */
-    private record Way(List<Expression> numbers, GroupIndex index) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Way(List<Expression> numbers, Vector[] vectors, GroupIndex index) {
+        /** Keys often share a number, as the year and the month share the day's. */
+        static Way of(List<Expression> numbers, long maxCells) {
+            List<Expression> distinct = numbers.stream().distinct().toList();
+            return new Way(distinct, new Vector[distinct.size()], new GroupIndex(distinct.size(), maxCells));
+        }
+    }
 
     /** Clearing an index must take no longer than the rows would without it, so it is bounded by {@code expectedRows}. */
     Grouping(Compiler compiler, List<Scalar> scalars, List<StringPool> pools, GroupTable table, long expectedRows) {
@@ -44,7 +50,6 @@ final class Grouping {
         this.keys = new Expression[scalars.size()];
         Arrays.setAll(keys, key -> compiler.key(scalars.get(key), pools.get(key)));
 
-        this.vectors = new Vector[keys.length];
         this.tuples = new long[keys.length == 0 ? 0 : Selection.BATCH_ROWS * table.stride()];
         long cells = Math.clamp(2 * expectedRows, MIN_CELLS, MAX_CELLS);
         List<Expression> indexes = Arrays.stream(keys).map(Expression::index).toList();
@@ -56,10 +61,9 @@ final class Grouping {
             }
         }
         if (!columns.equals(indexes)) {
-            ways.add(new Way(
-                    columns, new GroupIndex(keys.length, Math.clamp(expectedRows / 32, MIN_CELLS, MAX_COLUMN_CELLS))));
+            ways.add(Way.of(columns, Math.clamp(expectedRows / 32, MIN_CELLS, MAX_COLUMN_CELLS)));
         }
-        ways.add(new Way(indexes, new GroupIndex(keys.length, cells)));
+        ways.add(Way.of(indexes, cells));
     }
 
     /** The one column that a key is computed from, if that may have few values. The key is then computed once for each. */
@@ -92,8 +96,9 @@ final class Grouping {
 
     private boolean assignByIndex(Way way, Selection batch, Updates out) {
         GroupIndex cells = way.index;
+        Vector[] vectors = way.vectors;
         boolean alike = true;
-        for (int key = 0; key < keys.length; key++) {
+        for (int key = 0; key < vectors.length; key++) {
             Vector vector = way.numbers.get(key).evaluate(batch);
             vector.tighten();
             alike &= vector.min == vector.max && !vector.hasNulls;
@@ -104,9 +109,9 @@ final class Grouping {
         }
         int count = alike ? 1 : batch.count();
         int[] groups = out.several(count);
-        cells.locate(vectors, count, places);
+        long[] places = cells.locate(vectors, count);
         if (!cells.lookUp(places, count, groups)) {
-            fill(cells, batch, count, groups);
+            fill(cells, places, batch, count, groups);
         }
         if (alike) {
             out.allIn(groups[0], batch.count());
@@ -114,7 +119,7 @@ final class Grouping {
         return true;
     }
 
-    private void fill(GroupIndex cells, Selection batch, int count, int[] groups) {
+    private void fill(GroupIndex cells, long[] places, Selection batch, int count, int[] groups) {
         Arrays.fill(mask, 0);
         for (int i = 0; i < count; i++) {
             if (groups[i] < 0 && cells.claim(places[i])) {
@@ -123,13 +128,15 @@ final class Grouping {
         }
         missed.copy(batch);
         missed.keep(mask);
+        // The keys may share the vector in which the places are.
+        long[] kept = Arrays.copyOf(places, count);
         hash(missed, found);
         for (int word = 0, next = 0; word < Selection.MASK_WORDS; word++) {
             for (long left = mask[word]; left != 0; left &= left - 1) {
-                cells.remember(places[word * Long.SIZE + Long.numberOfTrailingZeros(left)], found[next++]);
+                cells.remember(kept[word * Long.SIZE + Long.numberOfTrailingZeros(left)], found[next++]);
             }
         }
-        cells.lookUp(places, count, groups);
+        cells.lookUp(kept, count, groups);
     }
 
     private void hash(Selection batch, int[] groups) {

@@ -3,8 +3,8 @@ package io.minitable.sample.scan;
 import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.BlockColumn;
-import io.minitable.sample.block.CodedColumn;
-import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.block.IndirectColumn;
+import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
@@ -14,6 +14,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +50,14 @@ final class Groups {
     /** {@code nulls} counts the rows of its lane for which an argument is NULL. With a pool, strings come as their numbers. */
     record Input(
             List<Scalar> arguments,
-            @Nullable StringPool pool, Counts nulls, Map<PartialAggregate.Function, Accumulator> states) {
-/** Whether it is a column of numerics that may be too wide for a {@code long}. */
-boolean isInHalves() { return arguments.getFirst() instanceof Variable column && Limits.isWide(column.type()); } }
+            @Nullable StringPool pool,
+            Counts nulls,
+            Map<PartialAggregate.Function, Accumulator> states) {
+        /** Whether it is a column of numerics that may be too wide for a {@code long}. */
+        boolean isInHalves() {
+            return arguments.getFirst() instanceof Variable column && Limits.isWide(column.type());
+        }
+    }
 
     /** An aggregate. It is a count if it has no state. */
     private record Result(
@@ -126,19 +131,21 @@ boolean isInHalves() { return arguments.getFirst() instanceof Variable column &&
                 lane(arguments.isEmpty() ? filter : new Call("and", conditions, SqlType.BOOLEAN)), null, null);
     }
 
-    private Accumulator stateOf(PartialAggregate aggregate, Input input) { StringPool pool = input.pool; SqlType type = aggregate.arguments().getFirst().type();
+    private Accumulator stateOf(PartialAggregate aggregate, Input input) {
+        StringPool pool = input.pool;
+        SqlType type = aggregate.arguments().getFirst().type();
         Domain domain = Domain.of(type);
         boolean least = aggregate.function() == PartialAggregate.Function.MIN;
         return switch (aggregate.function()) {
             case COUNT -> throw new IllegalArgumentException("a count has no state");
             case SUM -> domain == Domain.FLOAT ? new FloatSums() : new IntegerSums(input.isInHalves());
             case MIN, MAX ->
-                domain == Domain.BYTES ? new StringExtremes(least) : input.isInHalves() ? new WideExtremes(least) : new Extremes(least, domain == Domain.FLOAT);
+                domain == Domain.BYTES
+                        ? new StringExtremes(least)
+                        : input.isInHalves() ? new WideExtremes(least) : new Extremes(least, domain == Domain.FLOAT);
             case CO_MOMENT -> new CoMoments();
             case VALUE_COUNTS ->
-                new ValueTallies(
-                        domain == Domain.FLOAT,
-                        pool == null ? null : (numbers, count) -> pool.wideCodes(numbers, count, type, wideCodes));
+                new ValueTallies(domain == Domain.FLOAT, pool == null ? null : () -> pool.widener(type, wideCodes));
         };
     }
 
@@ -188,12 +195,21 @@ boolean isInHalves() { return arguments.getFirst() instanceof Variable column &&
         if (unchanged) {
             return true;
         }
-        long live = IntStream.range(0, table.size()).filter(this::exists).count();
+        long live = lanes.getFirst().rows.nonZero();
         return !table.metNegativeZero() && table.size() - live <= live + MAX_EMPTY_GROUPS;
     }
 
-    private boolean exists(int group) {
-        return keys.isEmpty() || lanes.getFirst().rows.get(group) > 0;
+    /** A bitmap of the counts that are not 0. */
+    private static long[] nonZero(long[] counts) {
+        long[] bitmap = Bitmaps.none(counts.length);
+        for (int word = 0; word < bitmap.length; word++) {
+            long bits = 0;
+            for (int i = Math.min(counts.length, (word + 1) * Long.SIZE) - 1; i >= word * Long.SIZE; i--) {
+                bits = 2 * bits + (-counts[i] >>> 63);
+            }
+            bitmap[word] = bits;
+        }
+        return bitmap;
     }
 
     int size() {
@@ -208,11 +224,7 @@ boolean isInHalves() { return arguments.getFirst() instanceof Variable column &&
     /** Drops what only a running query needs. */
     void trim() {
         pools.forEach(StringPool::dropTranslations);
-        for (Accumulator accumulator : accumulators) {
-            if (accumulator instanceof ValueTallies tallies) {
-                tallies.forgetResults();
-            }
-        }
+        accumulators.forEach(Accumulator::trim);
     }
 
     /** Without the pools, which it may share. */
@@ -233,10 +245,9 @@ boolean isInHalves() { return arguments.getFirst() instanceof Variable column &&
         List<Frame> frames = new ArrayList<>();
         for (int from = 0; from < table.size(); from += Block.MAX_ROWS) {
             var source = new Range(from, Math.min(Block.MAX_ROWS, table.size() - from));
-            long[] rows = Bitmaps.none(source.count);
-            for (int i = 0; i < source.count; i++) {
-                rows[i >>> 6] |= (exists(from + i) ? 1L : 0L) << i;
-            }
+            long[] rows = keys.isEmpty()
+                    ? Bitmaps.all(1)
+                    : nonZero(lanes.getFirst().rows.less(null, from, source.count));
             frames.add(new Frame(source, null, rows));
         }
         return frames;
@@ -266,10 +277,14 @@ boolean isInHalves() { return arguments.getFirst() instanceof Variable column &&
                 return Computed.of(key(position, nulls(rows, group -> table.isNull(group, position))));
             }
             Result result = results.get(position - keys.size());
-            return Computed.of(
-                    result.state == null
-                            ? ResultColumns.integers(from, count, nulls(rows, _ -> false), result::rows)
-                            : result.state.column(from, count, nulls(rows, group -> result.rows(group) == 0)));
+            long[] counts = result.lane.rows.less(result.input == null ? null : result.input.nulls, from, count);
+            if (result.state == null) {
+                return Computed.of(IntegerColumn.of(counts, null, count));
+            }
+            long[] nulls = Bitmaps.all(count);
+            long[] present = nonZero(counts);
+            Arrays.setAll(nulls, word -> nulls[word] & ~(rows[word] & present[word]));
+            return Computed.of(result.state.column(from, count, nulls));
         }
 
         private long[] nulls(long[] wanted, IntPredicate isNull) {
@@ -286,14 +301,11 @@ boolean isInHalves() { return arguments.getFirst() instanceof Variable column &&
         private BlockColumn key(int position, long[] nulls) {
             IntToLongFunction number = group -> table.key(group, position);
             StringPool pool = pools.get(position);
-            Dictionary dictionary = pool.onlyDictionary();
+
             return switch (Domain.of(keys.get(position))) {
                 case INTEGER -> ResultColumns.integers(from, count, nulls, number);
                 case FLOAT -> ResultColumns.floats(from, count, nulls, number);
-                default ->
-                    dictionary == null
-                            ? ResultColumns.strings(from, count, nulls, group -> pool.string(number.applyAsLong(group)))
-                            : new CodedColumn(ResultColumns.integers(from, count, nulls, number), dictionary);
+                default -> new IndirectColumn(ResultColumns.integers(from, count, nulls, number), pool::string);
             };
         }
     }

@@ -1,21 +1,21 @@
 package io.minitable.sample.scan;
 
 import com.google.common.math.LongMath;
-
 import io.minitable.sample.block.BlockColumn;
-import java.math.BigInteger;
 import java.util.Arrays;
 
 /** Exact sums of whole numbers. A sum is a signed {@code long} plus a carry times 2 to the 64th. */
 final class IntegerSums implements Accumulator {
     /** A sum whose carry reaches this may have more than 38 digits. */
-private static final long MAX_CARRY = 1L << 62;
+    private static final long MAX_CARRY = 1L << 62;
 
-private final boolean inHalves;
-private long[] sums = {};
+    private final boolean inHalves;
+    private long[] sums = {};
     private long[] carries = {};
 
-IntegerSums(boolean inHalves) { this.inHalves = inHalves; }
+    IntegerSums(boolean inHalves) {
+        this.inHalves = inHalves;
+    }
 
     @Override
     public void grow(int groupCount) {
@@ -30,18 +30,26 @@ IntegerSums(boolean inHalves) { this.inHalves = inHalves; }
         if (rows.only() == Updates.SEVERAL || !addSmall(rows.only(), values, count)) {
             int[] groups = rows.groups();
             for (int i = 0; i < count; i++) {
-                add(groups[i], values[i]); } } addHighHalves(rows, arguments.y(), 1); }
+                add(groups[i], values[i]);
+            }
+        }
+        addHighHalves(rows, arguments.y(), 1);
+    }
 
-private void addHighHalves(Updates rows, long[] highs, long sign) {
-  for (int i = 0; inHalves && i < rows.count(); i++) {
-    if (highs[i] != 0) { carry(rows.groups()[i], sign * highs[i]); }
-  }
-}
+    private void addHighHalves(Updates rows, long[] highs, long sign) {
+        for (int i = 0; inHalves && i < rows.count(); i++) {
+            if (highs[i] != 0) {
+                carry(rows.groups()[i], sign * highs[i]);
+            }
+        }
+    }
 
-private void carry(int group, long more) {
-  carries[group] = LongMath.saturatedAdd(carries[group], more);
-  if (carries[group] <= -MAX_CARRY || carries[group] >= MAX_CARRY) { throw Limits.WIDE.overflow(); }
-}
+    private void carry(int group, long more) {
+        carries[group] = LongMath.saturatedAdd(carries[group], more);
+        if (carries[group] <= -MAX_CARRY || carries[group] >= MAX_CARRY) {
+            throw Limits.WIDE.overflow();
+        }
+    }
 
     /** Adds the values unless one is so large that a batch of such could overflow. */
     private boolean addSmall(int group, long[] values, int count) {
@@ -73,7 +81,9 @@ private void carry(int group, long more) {
         for (int i = 0; i < rows.count(); i++) {
             // The least long has no opposite.
             add(groups[i], ~arguments.x()[i]);
-            add(groups[i], 1); } addHighHalves(rows, arguments.y(), -1);
+            add(groups[i], 1);
+        }
+        addHighHalves(rows, arguments.y(), -1);
     }
 
     @Override
@@ -81,7 +91,9 @@ private void carry(int group, long more) {
         var more = (IntegerSums) other;
         for (int group = 0; group < into.length; group++) {
             add(into[group], more.sums[group]);
-            if (more.carries[group] != 0) { carry(into[group], more.carries[group]); }
+            if (more.carries[group] != 0) {
+                carry(into[group], more.carries[group]);
+            }
         }
     }
 

@@ -21,7 +21,7 @@ final class KeptGroups {
     private final ReentrantLock lock = new ReentrantLock();
     private final TimeIndexes indexes;
     private volatile ValueSet times;
-    private @Nullable Groups groups;
+    private volatile @Nullable Groups groups;
     private ShardView.@Nullable Mark mark;
 
     KeptGroups(ValueSet times, TimeIndexes indexes) {
@@ -31,6 +31,10 @@ final class KeptGroups {
 
     ValueSet times() {
         return times;
+    }
+
+    boolean hasGroups() {
+        return groups != null;
     }
 
     /** Waits for a query that is computing the same, which is quicker than doing so too. */
@@ -83,7 +87,8 @@ final class KeptGroups {
         long changedRows = Stream.concat(changes.added().stream(), changes.removed().stream())
                 .mapToLong(Slice::maxRows)
                 .sum();
-        var aggregator = new Aggregator(compiler, taken, changedRows);
+        // An index starts empty, and pays only if a group has many of the rows.
+        var aggregator = new Aggregator(compiler, taken, changedRows > 8L * taken.size() ? changedRows : 0);
         Scan.Worker<Aggregator> worker = scan.worker(compiler, window.rest(), fragment.steps(), aggregator);
         Condition before = window.condition(times);
         changes.added().forEach(slice -> worker.run(slice, before));

@@ -9,12 +9,14 @@ import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar.Variable;
+import java.util.Arrays;
 
 /** Keeps the rows whose number is in a set: a comparison with a constant, a range, or a list. Floats go by their order. */
 final class Membership extends BatchCondition {
     private static final int MAX_TABLE_BITS = 1 << 23;
+    private static final int MAX_LISTED_BASE = 1 << 18;
 
-    /** If fewer than one row in this many is left, each is a cache miss. Reading them out lets those overlap. */
+    /** If fewer than one narrow value in this many is left, reading those out is quicker than testing all. */
     private static final int SPARSE = 16;
 
     private final Expression operand;
@@ -26,6 +28,9 @@ final class Membership extends BatchCondition {
     private long[] table = {};
 
     private long tableStart;
+
+    /** A 1 for each small number that is in the set. */
+    private byte[] list = {};
 
     Membership(Expression operand, boolean floats, ValueSet set) {
         this.operand = operand;
@@ -57,7 +62,7 @@ final class Membership extends BatchCondition {
             rows.keepNulls(column.nulls(), false);
             return true;
         }
-        if ((long) rows.count() * SPARSE < column.rowCount()) {
+        if (rows.count() * SPARSE < rows.span() * Math.max(1, widthOf(column) / 2)) {
             return false;
         }
         rows.keepNulls(column.nulls(), false);
@@ -73,6 +78,12 @@ final class Membership extends BatchCondition {
             case FloatColumn numbers -> keepFloats(numbers, rows);
             case BytesColumn _ -> false;
         };
+    }
+
+    private static int widthOf(BlockColumn column) {
+        return column instanceof IntegerColumn numbers
+                ? numbers.width()
+                : column instanceof FloatColumn numbers ? numbers.width() : 0;
     }
 
     private boolean isDecided(long min, long max, Selection rows) {
@@ -105,13 +116,29 @@ final class Membership extends BatchCondition {
         return true;
     }
 
-    private static boolean scan(Bytes stored, int width, long base, ValueSet inside, ValueSet outside, Selection rows) {
+    private boolean scan(Bytes stored, int width, long base, ValueSet inside, ValueSet outside, Selection rows) {
         ValueSet tested = inside.runs() <= outside.runs() ? inside : outside;
         if (tested.runs() > RangeScan.maxRuns(width) || tested.last(0) - tested.first(0) < 0) {
-            return false;
+            boolean listed =
+                    width <= Character.BYTES && rows.count() * 4 >= rows.span() && base >= 0 && base <= MAX_LISTED_BASE;
+            if (listed) {
+                RangeScan.keep(stored, width, listUpTo((int) base + (1 << (Byte.SIZE * width))), (int) base, rows);
+            }
+            return listed;
         }
         RangeScan.keep(stored, width, base, tested, tested == inside, rows);
         return true;
+    }
+
+    private byte[] listUpTo(int end) {
+        if (list.length < end) {
+            list = new byte[2 * end];
+            ValueSet listed = set.within(0, list.length - 1);
+            for (int run = 0; run < listed.runs(); run++) {
+                Arrays.fill(list, (int) listed.first(run), (int) listed.last(run) + 1, (byte) 1);
+            }
+        }
+        return list;
     }
 
     @Override

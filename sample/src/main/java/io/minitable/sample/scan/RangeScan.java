@@ -1,10 +1,14 @@
 package io.minitable.sample.scan;
 
+import static io.minitable.sample.block.Bytes.charAt;
+import static io.minitable.sample.block.Bytes.intAt;
+import static io.minitable.sample.block.Bytes.longAt;
+
 import io.minitable.sample.block.Bytes;
 
 /**
  * Tests stored values against a few ranges without widening them. Values of one or two bytes are tested eight or four at a
- * time within a {@code long}, which needs no vector instructions. Wider ones are bound by memory anyway.
+ * time within a {@code long}, which needs no vector instructions. It tests every row between the first and the last.
  */
 final class RangeScan {
     private static final long BYTE_ONES = 0x0101_0101_0101_0101L;
@@ -15,36 +19,60 @@ final class RangeScan {
 
     private static final long CHAR_GATHER = 0x1000_2000_4000_8000L;
 
+    /** So many bytes at a time stay in the first cache. */
+    private static final int CHUNK_BYTES = 8 << 10;
+
     private RangeScan() {}
 
     /** With more runs than this, it is quicker to look each value up. */
     static int maxRuns(int width) {
-        return Math.max(1, Long.BYTES / width);
+        return Math.max(1, Integer.BYTES / width);
+    }
+
+    /** Tests the values of a word of a bitmap, which start at an offset. */
+    private interface WordTest {
+        long passing(byte[] stored, int offset);
     }
 
     /** Keeps the rows whose value, {@code base} plus what is stored, is in the set; or else those whose value is not. */
     static void keep(Bytes stored, int width, long base, ValueSet set, boolean inside, Selection rows) {
-        int wholeWords = stored.size() / width / Long.SIZE;
-        int fewRows = width == 1 ? 6 : width == 2 ? 10 : 16;
-        for (int i = 0; i < rows.size; i++) {
-            long bits = rows.bits[i];
-            if (bits == 0) {
-                continue;
-            }
-            int offset = rows.words[i] * Long.SIZE * width;
-            boolean whole = Long.bitCount(bits) > fewRows && rows.words[i] < wholeWords;
+        keep(stored, width, rows, (window, offset) -> {
             long found = 0;
             for (int run = 0; run < set.runs(); run++) {
-                long low = set.first(run) - base;
-                long span = set.last(run) - set.first(run);
-                found |= whole ? word(stored, offset, width, low, span) : some(stored, offset, width, low, span, bits);
+                found |= word(window, offset, width, set.first(run) - base, set.last(run) - set.first(run));
             }
-            rows.bits[i] = bits & (inside ? found : ~found);
+            return inside ? found : ~found;
+        });
+    }
+
+    /** Keeps the rows for whose stored value, of one or two bytes, a table has a 1 from {@code start} on. */
+    static void keep(Bytes stored, int width, byte[] table, int start, Selection rows) {
+        keep(
+                stored,
+                width,
+                rows,
+                (window, offset) -> width == 1
+                        ? listedBytes(window, offset, table, start)
+                        : listedChars(window, offset, table, start));
+    }
+
+    private static void keep(Bytes stored, int width, Selection rows, WordTest test) {
+        int wordBytes = Long.SIZE * width;
+        int end = rows.size == 0 ? 0 : Math.min(stored.size(), (rows.words[rows.size - 1] + 1) * wordBytes);
+        for (int i = 0; i < rows.size; ) {
+            int from = rows.words[i] * wordBytes;
+            // What lies in a window beyond the column's end is tested too, and belongs to no row.
+            byte[] window = stored.window(from, Math.min(CHUNK_BYTES, end - from));
+            for (int offset; i < rows.size && (offset = rows.words[i] * wordBytes - from) < CHUNK_BYTES; i++) {
+                if (rows.bits[i] != 0) {
+                    rows.bits[i] &= test.passing(window, offset);
+                }
+            }
         }
         rows.changed();
     }
 
-    private static long word(Bytes stored, int offset, int width, long low, long span) {
+    private static long word(byte[] stored, int offset, int width, long low, long span) {
         return switch (width) {
             case 1 -> bytes(stored, offset, low * BYTE_ONES, span * BYTE_ONES);
             case 2 -> chars(stored, offset, low * CHAR_ONES, span * CHAR_ONES);
@@ -53,19 +81,19 @@ final class RangeScan {
         };
     }
 
-    private static long bytes(Bytes stored, int offset, long lows, long spans) {
+    private static long bytes(byte[] stored, int offset, long lows, long spans) {
         long found = 0;
         for (int i = 0; i < 8; i++) {
-            long tops = within(stored.getLong(offset + i * 8), lows, spans, BYTE_ONES << 7);
+            long tops = within(longAt(stored, offset + i * 8), lows, spans, BYTE_ONES << 7);
             found = found >>> 8 | ((tops >>> 7) * BYTE_GATHER & -1L << 56);
         }
         return found;
     }
 
-    private static long chars(Bytes stored, int offset, long lows, long spans) {
+    private static long chars(byte[] stored, int offset, long lows, long spans) {
         long found = 0;
         for (int i = 0; i < 16; i++) {
-            long tops = within(stored.getLong(offset + i * 8), lows, spans, CHAR_ONES << 15);
+            long tops = within(longAt(stored, offset + i * 8), lows, spans, CHAR_ONES << 15);
             found = found >>> 4 | ((tops >>> 15) * CHAR_GATHER & -1L << 60);
         }
         return found;
@@ -78,40 +106,41 @@ final class RangeScan {
         return ((spans & ~above) | (~(spans ^ above) & lowerBitsFit)) & tops;
     }
 
-    private static long ints(Bytes stored, int offset, long low, long span) {
+    private static long ints(byte[] stored, int offset, long low, long span) {
         long outside = 0;
-        for (int i = 0; i < Long.SIZE; i++) {
-            long above = Integer.toUnsignedLong(stored.getInt(offset + i * 4) - (int) low);
-            outside = outside >>> 1 | ((span - above) & Long.MIN_VALUE);
+        for (int at = offset + 62 * Integer.BYTES; at >= offset; at -= 2 * Integer.BYTES) {
+            long first = span - Integer.toUnsignedLong(intAt(stored, at) - (int) low);
+            long second = span - Integer.toUnsignedLong(intAt(stored, at + Integer.BYTES) - (int) low);
+            outside = 4 * outside + ((first >>> 63) + 2 * (second >>> 63));
         }
         return ~outside;
     }
 
-    private static long longs(Bytes stored, int offset, long low, long span) {
+    /** The span's top bit must be clear. */
+    private static long longs(byte[] stored, int offset, long low, long span) {
         long outside = 0;
-        for (int i = 0; i < Long.SIZE; i++) {
-            outside = outside >>> 1 | exceeds(stored.getLong(offset + i * 8) - low, span);
+        for (int at = offset + 62 * Long.BYTES; at >= offset; at -= 2 * Long.BYTES) {
+            long first = longAt(stored, at) - low;
+            long second = longAt(stored, at + Long.BYTES) - low;
+            outside = 4 * outside + (((first | (span - first)) >>> 63) + 2 * ((second | (span - second)) >>> 63));
         }
         return ~outside;
     }
 
-    /** The top bit alone if {@code above > span}, unsigned, and otherwise 0. The span's own top bit must be clear. */
-    static long exceeds(long above, long span) {
-        return (above | (span - above)) & Long.MIN_VALUE;
+    private static long listedBytes(byte[] stored, int offset, byte[] table, int start) {
+        long found = 0;
+        for (int at = offset + 62; at >= offset; at -= 2) {
+            found = 4 * found + (table[start + (stored[at] & 0xFF)] + 2L * table[start + (stored[at + 1] & 0xFF)]);
+        }
+        return found;
     }
 
-    private static long some(Bytes stored, int offset, int width, long low, long span, long bits) {
-        long outside = 0;
-        for (long left = bits; left != 0; left &= left - 1) {
-            int at = offset + Long.numberOfTrailingZeros(left) * width;
-            long value = switch (width) {
-                case 1 -> stored.getByte(at);
-                case 2 -> stored.getChar(at);
-                case 4 -> Integer.toUnsignedLong(stored.getInt(at));
-                default -> stored.getLong(at);
-            };
-            outside |= Long.lowestOneBit(left) & exceeds(value - low, span) >> 63;
+    private static long listedChars(byte[] stored, int offset, byte[] table, int start) {
+        long found = 0;
+        for (int at = offset + 62 * Character.BYTES; at >= offset; at -= 2 * Character.BYTES) {
+            found = 4 * found
+                    + (table[start + charAt(stored, at)] + 2L * table[start + charAt(stored, at + Character.BYTES)]);
         }
-        return ~outside;
+        return found;
     }
 }

@@ -1,12 +1,12 @@
 package io.minitable.sample.scan;
 
-import io.minitable.sample.block.BlockColumn;
-
 import io.minitable.sample.block.Bitmaps;
+import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.ByteValues;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.PlainColumn;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
@@ -23,13 +23,17 @@ final class ResultColumns {
     }
 
     /** Of numbers in {@linkplain WideHalf halves}. */
-static BlockColumn wideIntegers(int from, int count, long[] nulls, long[] lows, long[] highs) {
-  long any = 0;
-  for (int i = 0; i < count; i++) { any |= Bitmaps.get(nulls, i) ? 0 : highs[from + i]; }
-  return any == 0 ? integers(from, count, nulls, group -> lows[group]) : strings(from, count, nulls, group -> WideHalf.cell(lows[group], highs[group]));
-}
+    static BlockColumn wideIntegers(int from, int count, long[] nulls, long[] lows, long[] highs) {
+        long any = 0;
+        for (int i = 0; i < count; i++) {
+            any |= Bitmaps.get(nulls, i) ? 0 : highs[from + i];
+        }
+        return any == 0
+                ? IntegerColumn.of(Arrays.copyOfRange(lows, from, from + count), nulls, count)
+                : strings(from, count, nulls, group -> WideHalf.cell(lows[group], highs[group]));
+    }
 
-static FloatColumn floats(int from, int count, long[] nulls, IntToLongFunction bits) {
+    static FloatColumn floats(int from, int count, long[] nulls, IntToLongFunction bits) {
         double[] numbers = new double[count];
         for (int i = 0; i < count; i++) {
             numbers[i] = Bitmaps.get(nulls, i) ? 0 : Double.longBitsToDouble(bits.applyAsLong(from + i));

@@ -1,5 +1,7 @@
 package io.minitable.sample.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.RowBatch;
@@ -8,12 +10,14 @@ import io.minitable.sample.block.Slice;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,18 +26,32 @@ import org.jspecify.annotations.Nullable;
 /** The parallel passes of one query over blocks, within its share of memory. */
 final class Scan {
     private final ScanPool pool;
+    private final TimeIndexes indexes;
+    private final LongAdder spentNanos = new LongAdder();
     private final Requester requester;
     private final Deriver deriver;
     private final MemoryBudget.Account memory;
     private final Runnable checkpoint;
 
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
-    Scan(ScanPool pool, Requester requester, Deriver deriver, MemoryBudget.Account memory, Runnable checkpoint) {
+    Scan(
+            ScanPool pool,
+            TimeIndexes indexes,
+            Requester requester,
+            Deriver deriver,
+            MemoryBudget.Account memory,
+            Runnable checkpoint) {
         this.pool = pool;
+        this.indexes = indexes;
         this.requester = requester;
         this.deriver = deriver;
         this.memory = memory;
         this.checkpoint = checkpoint;
+    }
+
+    /** The time that its threads have spent on blocks. */
+    long spentNanos() {
+        return spentNanos.sum();
     }
 
     /** Makes the sink of one thread. */
@@ -46,6 +64,7 @@ final class Scan {
         private final Compiler compiler;
         private final S sink;
         private final Pipeline pipeline;
+        private Condition window = Condition.ALWAYS;
         private long accountedBytes;
 
         private Worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
@@ -60,7 +79,9 @@ final class Scan {
 
         @Override
         public void accept(Slice slice) {
-            run(slice, Condition.ALWAYS);
+            long startNanos = System.nanoTime();
+            run(slice, window);
+            spentNanos.add(System.nanoTime() - startNanos);
         }
 
         @Nullable
@@ -103,15 +124,31 @@ final class Scan {
         return new Worker<>(compiler, filter, steps, sink);
     }
 
+    /** The slices whose blocks' bounds leave room for a row that passes a fragment's filter. */
+    static List<Slice> notRuledOut(Fragment fragment, List<Slice> slices) {
+        Condition filter = new Condition.All(new Compiler(true).conditions().all(fragment.filter(), true));
+        return slices.stream().filter(slice -> filter.mayKeep(slice.block())).toList();
+    }
+
     /** Puts the rows that pass a fragment's filter and steps into sinks, in parallel, and merges those into one. */
     <S extends Sink> S run(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, S> merger) {
-        Condition filter = new Condition.All(new Compiler(true).conditions().all(fragment.filter(), true));
-        List<Slice> units =
-                slices.stream().filter(slice -> filter.mayKeep(slice.block())).toList();
+        List<Slice> units = notRuledOut(fragment, slices);
         long rows = units.stream().mapToLong(Slice::maxRows).sum();
+        Window window = Window.of(fragment.filter());
+        Variable time = window.column();
+        boolean indexed = time != null && indexes.pay(units, time, window.times());
         Supplier<Worker<S>> workers = () -> {
             var compiler = new Compiler(true);
-            return worker(compiler, fragment.filter(), fragment.steps(), sinks.make(compiler, rows));
+            Worker<S> worker = worker(
+                    compiler,
+                    indexed ? window.rest() : fragment.filter(),
+                    fragment.steps(),
+                    sinks.make(compiler, rows));
+            if (indexed) {
+                worker.window =
+                        indexes.condition(requireNonNull(time), window.times(), window.condition(window.times()));
+            }
+            return worker;
         };
         List<Worker<S>> all = new ArrayList<>(pool.run(requester, units, workers.get(), workers));
         all.sort(Comparator.comparingLong(Worker::sizeBytes));

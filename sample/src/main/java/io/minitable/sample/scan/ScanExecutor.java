@@ -50,6 +50,20 @@ public final class ScanExecutor {
         return new Query(view, deriver, requester, checkpoint);
     }
 
+    /** About how many rows a fragment would read, which is none if it can start from kept groups. */
+    public long rowsToScan(Fragment fragment, ShardView view) {
+        if (fragment.aggregated() && cache.has(fragment, view, Window.of(fragment.filter()))) {
+            return 0;
+        }
+        try {
+            return Scan.notRuledOut(fragment, view.slices()).stream()
+                    .mapToLong(Slice::maxRows)
+                    .sum();
+        } catch (Unsupported leftToDuckDb) {
+            return view.maxRows();
+        }
+    }
+
     /** One query. It holds its memory until it is closed. */
     public final class Query implements AutoCloseable {
         private final ShardView view;
@@ -60,7 +74,7 @@ public final class ScanExecutor {
         private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
             this.checkpoint = checkpoint;
-            this.scan = new Scan(pool, requester, deriver, account, checkpoint);
+            this.scan = new Scan(pool, cache.indexes(), requester, deriver, account, checkpoint);
         }
 
         /**
@@ -83,7 +97,7 @@ public final class ScanExecutor {
             }
             check(fragment);
             Window window = Window.of(fragment.filter());
-            GroupCache.Claim claim = cache.claim(fragment, view, window);
+            GroupCache.Entry claim = cache.claim(fragment, view, window);
             KeptGroups kept = claim.kept();
             kept.lock(checkpoint);
             try {
@@ -92,7 +106,7 @@ public final class ScanExecutor {
                 kept.keep(groups, view, window);
                 return results(fragment, groups, earlier != null);
             } finally {
-                claim.weigh(queryBytes);
+                claim.weigh(queryBytes, scan.spentNanos());
                 kept.unlock();
             }
         }

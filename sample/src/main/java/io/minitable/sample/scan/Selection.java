@@ -117,6 +117,14 @@ final class Selection {
         changed();
     }
 
+    /** Keeps the rows of a bitmap, or none. */
+    void keepAmong(long @Nullable [] bitmap) {
+        for (int i = 0; i < size; i++) {
+            bits[i] &= bitmap == null ? 0 : bitmap[words[i]];
+        }
+        changed();
+    }
+
     /** Keeps the rows that are NULL, or those that are not. */
     void keepNulls(Nulls nulls, boolean isNull) {
         if (nulls.any() || isNull) {
@@ -143,7 +151,7 @@ final class Selection {
     int[] rows() {
         if (!listed) {
             if (rows.length == 0) {
-                rows = new int[BATCH_ROWS];
+                rows = new int[BATCH_ROWS + 8];
             }
             list(rows);
             listed = true;
@@ -151,17 +159,46 @@ final class Selection {
         return rows;
     }
 
+    /** It writes eight at a time, and so up to seven past the last. */
     private void list(int[] out) {
         int found = 0;
         for (int i = 0; i < size; i++) {
             int first = words[i] * Long.SIZE;
             long word = bits[i];
-            int end = found + Long.bitCount(word);
-            for (; found < end; found++) {
-                out[found] = first + Long.numberOfTrailingZeros(word);
-                word &= word - 1;
+            int at = found;
+            found += Long.bitCount(word);
+            while (word != 0) {
+                word = listFour(word, first, out, at);
+                word = listFour(word, first, out, at + 4);
+                at += 8;
             }
         }
+    }
+
+    private static long listFour(long word, int first, int[] out, int at) {
+        long second = word & (word - 1);
+        long third = second & (second - 1);
+        long fourth = third & (third - 1);
+        out[at] = first + Long.numberOfTrailingZeros(word);
+        out[at + 1] = first + Long.numberOfTrailingZeros(second);
+        out[at + 2] = first + Long.numberOfTrailingZeros(third);
+        out[at + 3] = first + Long.numberOfTrailingZeros(fourth);
+        return fourth & (fourth - 1);
+    }
+
+    /** The rows of the words from its first to its last, whether it has them or not. */
+    int span() {
+        return size == 0 ? 0 : (words[size - 1] - words[0] + 1) * Long.SIZE;
+    }
+
+    /** Whether it has every row of its span. */
+    boolean isUnbroken() {
+        return size > 0 && count() == span();
+    }
+
+    /** Where its span starts. */
+    int firstRow() {
+        return words[0] * Long.SIZE;
     }
 
     /** The mask of the rows that a copy of this batch still has. */
@@ -190,11 +227,15 @@ final class Selection {
     /** Keeps the rows of this batch that a mask has. */
     void keep(long[] mask) {
         for (int i = 0, position = 0; i < size; i++) {
-            long packed = mask[position >>> 6] >>> position | mask[(position >>> 6) + 1] << 1 << ~position;
+            long packed = bitsAt(mask, position);
             position += Long.bitCount(bits[i]);
             bits[i] = Long.expand(packed, bits[i]);
         }
         changed();
+    }
+
+    static long bitsAt(long[] mask, int position) {
+        return mask[position >>> 6] >>> position | mask[(position >>> 6) + 1] << 1 << ~position;
     }
 
     /** It has spare words, so that bits can be moved across the last boundary without a test. */

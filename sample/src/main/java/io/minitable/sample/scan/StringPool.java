@@ -1,14 +1,12 @@
 package io.minitable.sample.scan;
 
-import io.minitable.sample.block.BytesColumn;
-
-import io.minitable.sample.block.StringBatch;
-
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.Memory;
+import io.minitable.sample.block.StringBatch;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import java.util.Arrays;
@@ -32,76 +30,110 @@ final class StringPool {
 
     /** The numbers of a column's strings. */
     Expression numbersOf(Scalar scalar) {
-        var strings = new Strings(scalar);
-        var codes = new Vector(); var pending = new StringBatch();
-        return batch -> strings.open(batch) instanceof CodedColumn coded
-                ? translate(coded.dictionary(), ColumnValues.read(coded.codes(), batch, codes), pending) : numberEach(strings, strings.evaluate(batch), pending);
+        return new Numbers(new Strings(scalar));
     }
 
-private Vector translate(Dictionary dictionary, Vector codes, StringBatch pending) {
-  int[] numbers = translation(dictionary, (int) codes.max);
-  if (numbers == null) { return codes; }
-  long[] values = codes.values;
-  int own = ownCodes(dictionary);
-  for (int i = 0; i < codes.count; i++) {
-    int code = (int) values[i];
-    int known = code < own ? code + 1 : numbers[code - own];
-    if (known == 0 && !codes.isNull(i)) {
-      pending.add(i, dictionary, code);
-      number(pending, values);
-      known = (int) values[i] + 1;
-      numbers[code - own] = known;
+    /** It keeps the translation of the last dictionary, since threads would queue for the pool at every batch. */
+    private final class Numbers implements Expression {
+        private final Strings strings;
+        private final Vector codes = new Vector();
+        private final StringBatch pending = new StringBatch();
+        private @Nullable Dictionary last;
+        private int ownCodes;
+        private int[] translation = {};
+
+        Numbers(Strings strings) {
+            this.strings = strings;
+        }
+
+        @Override
+        public Vector evaluate(Selection batch) {
+            if (!(strings.open(batch) instanceof CodedColumn coded)) {
+                return numberEach(strings, strings.evaluate(batch), pending);
+            }
+            ColumnValues.read(coded.codes(), batch, codes);
+            if (coded.dictionary() != last || codes.max >= ownCodes + translation.length) {
+                last = coded.dictionary();
+                translation = translation(last, (int) codes.max);
+                ownCodes = ownCodes(last);
+            }
+            if (codes.max >= ownCodes) {
+                translate(coded.dictionary());
+            }
+            return codes;
+        }
+
+        private void translate(Dictionary dictionary) {
+            long[] values = codes.values;
+            for (int i = 0; i < codes.count; i++) {
+                int code = (int) values[i];
+                if (code >= ownCodes) {
+                    int known = translation[code - ownCodes];
+                    values[i] = Math.max(0, known - 1);
+                    if (known == 0 && !codes.isNull(i)) {
+                        pending.add(i, dictionary, code);
+                        number(pending, values);
+                        translation[code - ownCodes] = (int) values[i] + 1;
+                    }
+                }
+            }
+            codes.unbounded();
+        }
     }
-    values[i] = Math.max(0, known - 1);
-  }
-  return codes.unbounded();
-}
 
-/** How many of a dictionary's first codes are their own numbers. */
-private synchronized int ownCodes(Dictionary dictionary) { return dictionary == adopted ? adoptedCount : 0; }
+    /** How many of a dictionary's first codes are their own numbers. */
+    private synchronized int ownCodes(Dictionary dictionary) {
+        return dictionary == adopted ? adoptedCount : 0;
+    }
 
-    /** For each code after the {@link #ownCodes}, its number plus one, or 0 until a thread has needed it. Null if the codes are the numbers. */
-    private synchronized int @Nullable [] translation(Dictionary dictionary, int maxCode) {
+    /** For each code after the {@link #ownCodes}, its number plus one, or 0 until a thread has needed it.  */
+    private synchronized int[] translation(Dictionary dictionary, int maxCode) {
         if (adopted == null && own == null) {
             adopted = dictionary;
             adoptedCount = dictionary.size();
         }
-        if (dictionary == adopted && maxCode < adoptedCount) {
-            return null;
-        }
+
         int[] numbers = translations.getOrDefault(dictionary, new int[0]);
         int needed = maxCode + 1 - ownCodes(dictionary);
-if (numbers.length < needed) { numbers = Arrays.copyOf(numbers, Math.max(needed, numbers.length * 2));
+        if (numbers.length < needed) {
+            numbers = Arrays.copyOf(numbers, Math.max(needed, numbers.length * 2));
             translations.put(dictionary, numbers);
         }
         return numbers;
     }
 
-private Vector numberEach(Strings strings, Vector rows, StringBatch pending) {
-  for (int i = 0; i < rows.count; i++) {
-    if (!rows.isNull(i)) {
-      BytesColumn.Reader cell = strings.at(rows.values[i]);
-      pending.add(i, cell.bytes(), cell.offset(), cell.length());
+    private Vector numberEach(Strings strings, Vector rows, StringBatch pending) {
+        for (int i = 0; i < rows.count; i++) {
+            if (!rows.isNull(i)) {
+                BytesColumn.Reader cell = strings.at(rows.values[i]);
+                pending.add(i, cell.bytes(), cell.offset(), cell.length());
+            }
+            if (pending.isFull() || i == rows.count - 1) {
+                number(pending, rows.values);
+            }
+        }
+        rows.replaceNulls(0);
+        return rows;
     }
-    if (pending.isFull() || i == rows.count - 1) { number(pending, rows.values); }
-  }
-  rows.replaceNulls(0);
-  return rows;
-}
 
-private synchronized void number(StringBatch strings, long[] numbers) {
-  if (adopted != null) { adopted.findAll(strings, adoptedCount); }
-  if (strings.lacksCodes()) {
-    own = own == null ? new Dictionary(Memory.HEAP) : own;
-    own.addAll(strings, adoptedCount);
-  }
-  strings.drainTo(numbers);
-}
+    private synchronized void number(StringBatch strings, long[] numbers) {
+        if (adopted != null) {
+            adopted.findAll(strings, adoptedCount);
+        }
+        if (strings.lacksCodes()) {
+            own = own == null ? new Dictionary(Memory.HEAP) : own;
+            own.addAll(strings, adoptedCount);
+        }
+        strings.drainTo(numbers);
+    }
 
     long numberOf(byte[] string) {
- var one = new StringBatch(); long[] number = new long[1];
- one.add(0, string, 0, string.length); number(one, number); return number[0];
-}
+        var one = new StringBatch();
+        long[] number = new long[1];
+        one.add(0, string, 0, string.length);
+        number(one, number);
+        return number[0];
+    }
 
     synchronized byte[] string(long number) {
         return number < adoptedCount
@@ -109,24 +141,22 @@ private synchronized void number(StringBatch strings, long[] numbers) {
                 : requireNonNull(own).get((int) number - adoptedCount);
     }
 
-    /** The wide codes of the first {@code count} of some numbers, as two halves each. */
-    synchronized long[] wideCodes(long[] numbers, int count, SqlType type, WideCodes cache) {
+    /** For the numbers that it has given out so far. */
+    synchronized ValueTallies.Widener widener(SqlType type, WideCodes cache) {
         WideCodes.Table first = adopted == null ? null : cache.of(adopted, type);
         WideCodes.Table rest = own == null ? null : cache.of(own, type);
-        long[] codes = new long[2 * count];
-        for (int i = 0; i < count; i++) {
-            if (numbers[i] < adoptedCount) {
-                requireNonNull(first).copy((int) numbers[i], codes, 2 * i);
-            } else {
-                requireNonNull(rest).copy((int) numbers[i] - adoptedCount, codes, 2 * i);
+        int firstCount = adoptedCount;
+        return (numbers, count) -> {
+            long[] codes = new long[2 * count];
+            for (int i = 0; i < count; i++) {
+                if (numbers[i] < firstCount) {
+                    requireNonNull(first).copy((int) numbers[i], codes, 2 * i);
+                } else {
+                    requireNonNull(rest).copy((int) numbers[i] - firstCount, codes, 2 * i);
+                }
             }
-        }
-        return codes;
-    }
-
-    /** The dictionary whose codes are all the numbers so far, if there is one. */
-    synchronized @Nullable Dictionary onlyDictionary() {
-        return own == null ? adopted : adoptedCount == 0 ? own : null;
+            return codes;
+        };
     }
 
     /** Lets go of every dictionary that its numbers do not depend on. */

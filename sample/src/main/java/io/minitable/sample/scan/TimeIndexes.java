@@ -7,20 +7,23 @@ import io.minitable.sample.block.Block;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.Slice;
 import io.minitable.sql.tree.Scalar.Variable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the few rows at the edge of a window in blocks whose times are in no order, where the bounds rule out no block. An
- * index is made when a block's edge is first wanted, takes two bytes a row, and serves every panel. Any thread may use this.
+ * Finds the rows of a window, or the few at its edge, in blocks whose times are in no order, where the bounds rule out no
+ * block. An index takes two bytes a row, and serves every panel. Any thread may use this.
  */
 final class TimeIndexes {
     private static final int BUCKET_BITS = 12;
 
-    /** A shorter block is scanned, and so is an edge that has more than this share of a block's rows. */
+    /** A shorter block is scanned. */
     private static final int MIN_ROWS = 4096;
 
-    private static final int MAX_SHARE = 16;
+    /** So are this few blocks, as at the ends of a window on a log. */
+    private static final int MIN_BLOCKS = 8;
 
+    private final long maxBytes;
     private final Cache<Place, Index> indexes;
 
     private record Place(long blockId, Variable column) {}
@@ -52,9 +55,52 @@ final class TimeIndexes {
         int bucket(long time) {
             return (int) ((time - min) >>> shift);
         }
+
+        /** Flips the bits of the rows whose times lie between two that are within the bounds. */
+        boolean flip(IntegerColumn times, long first, long last, long[] bitmap) {
+            int from = starts[bucket(first)];
+            int to = starts[bucket(last) + 1];
+            int innerFrom = first == min ? from : starts[bucket(first) + 1];
+            int innerTo = Math.max(innerFrom, last == times.max() ? to : starts[bucket(last)]);
+            for (int i = innerFrom; i < innerTo; i++) {
+                bitmap[rows[i] >>> 6] ^= 1L << rows[i];
+            }
+            boolean before = flipSome(times, first, last, from, innerFrom, bitmap);
+            return flipSome(times, first, last, innerTo, to, bitmap) || before || innerFrom < innerTo;
+        }
+
+        private boolean flipSome(IntegerColumn times, long first, long last, int from, int to, long[] bitmap) {
+            long any = 0;
+            for (int i = from; i < to; i++) {
+                long time = times.get(rows[i]);
+                long inside = ((time - first) | (last - time)) >>> 63 ^ 1;
+                bitmap[rows[i] >>> 6] ^= inside << rows[i];
+                any |= inside;
+            }
+            return any != 0;
+        }
+
+        /** A bitmap of the rows with one of some times that are within the bounds; null if there is none. */
+        long @Nullable [] rowsOf(IntegerColumn times, ValueSet wanted) {
+            int most = 0;
+            for (int run = 0; run < wanted.runs(); run++) {
+                most += starts[bucket(wanted.last(run)) + 1] - starts[bucket(wanted.first(run))];
+            }
+            if (most == 0) {
+                return null;
+            }
+            boolean any = 2 * most > rows.length;
+            long[] bitmap = any ? Bitmaps.all(rows.length) : Bitmaps.none(rows.length);
+            ValueSet flipped = any ? wanted.complement().within(min, times.max()) : wanted;
+            for (int run = 0; run < flipped.runs(); run++) {
+                any |= flip(times, flipped.first(run), flipped.last(run), bitmap);
+            }
+            return any ? bitmap : null;
+        }
     }
 
     TimeIndexes(long maxBytes) {
+        this.maxBytes = maxBytes;
         this.indexes = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(GroupCache.IDLE_LIMIT)
@@ -63,38 +109,59 @@ final class TimeIndexes {
                 .build();
     }
 
+    /** Whether a block has times on both sides of an end of a set, and is worth an index. */
+    private static boolean straddles(Block block, IntegerColumn times, ValueSet set) {
+        return block.rowCount() >= MIN_ROWS
+                && times.max() - times.min() > 0
+                && set.hasAny(times.min(), times.max())
+                && !set.hasAll(times.min(), times.max());
+    }
+
+    private static IntegerColumn timesOf(Block block, Variable column) {
+        return (IntegerColumn) Frame.stored(block, column);
+    }
+
+    /** Whether indexes would spare enough, and would all stay in the cache beside those of other columns. */
+    boolean pay(List<Slice> slices, Variable column, ValueSet set) {
+        long blocks = slices.stream()
+                .map(Slice::block)
+                .filter(block -> straddles(block, timesOf(block, column), set))
+                .count();
+        return blocks >= MIN_BLOCKS && blocks * Block.MAX_ROWS * Character.BYTES <= maxBytes / 2;
+    }
+
+    /** A bitmap of the rows that have one of some times, or null if none has. */
+    private long @Nullable [] rowsOf(Block block, Variable column, IntegerColumn times, ValueSet set) {
+        long[] found = indexes.get(new Place(block.id(), column), _ -> new Index(times))
+                .rowsOf(times, set.within(times.min(), times.max()));
+        if (found != null) {
+            times.nulls().removeFrom(found);
+        }
+        return found;
+    }
+
     /** Some rows of a slice, among which are all that have one of these times; null if none has. */
     @Nullable
     Slice narrow(Slice slice, Variable column, ValueSet edge) {
-        Block block = slice.block();
-        var times = (IntegerColumn) Frame.stored(block, column);
-        ValueSet present = edge.within(times.min(), times.max());
-        if (present.isEmpty() || block.rowCount() < MIN_ROWS) {
-            return present.isEmpty() ? null : slice;
+        IntegerColumn times = timesOf(slice.block(), column);
+        if (!straddles(slice.block(), times, edge)) {
+            return edge.hasAny(times.min(), times.max()) ? slice : null;
         }
-        double span = (double) times.max() - (double) times.min();
-        for (int run = 0; run < present.runs(); run++) {
-            if (MAX_SHARE * ((double) present.last(run) - (double) present.first(run)) >= span) {
-                return slice;
-            }
-        }
-        Index index = indexes.get(new Place(block.id(), column), _ -> new Index(times));
-        long[] found = null;
-        for (int run = 0; run < present.runs(); run++) {
-            int from = index.starts[index.bucket(present.first(run))];
-            int to = index.starts[index.bucket(present.last(run)) + 1];
-            if (MAX_SHARE * (to - from) > block.rowCount()) {
-                return slice;
-            }
-            for (int i = from; i < to; i++) {
-                long time = times.get(index.rows[i]);
-                if (present.first(run) <= time && time <= present.last(run)) {
-                    found = found == null ? Bitmaps.none(block.rowCount()) : found;
-                    Bitmaps.set(found, index.rows[i]);
-                }
-            }
-        }
+        long[] found = rowsOf(slice.block(), column, times, edge);
         return found == null ? null : among(slice, found);
+    }
+
+    /** Keeps the rows of a block that have one of some times, as {@code otherwise} does. */
+    Condition condition(Variable column, ValueSet set, Condition otherwise) {
+        return rows -> {
+            Block block = rows.frame().block();
+            IntegerColumn times = timesOf(block, column);
+            if (straddles(block, times, set)) {
+                rows.keepAmong(rowsOf(block, column, times, set));
+            } else {
+                otherwise.keep(rows);
+            }
+        };
     }
 
     private static Slice among(Slice slice, long[] allowed) {

@@ -3,45 +3,66 @@ package io.minitable.sample.scan;
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sql.fragment.ValueCounts;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** How often each value occurs in each group, in one hash table for all the groups. */
+/**
+ * How often each value occurs in each group. A group whose values lie close together, as codes do, has a <i>run</i>: an array
+ * with a count for each value of a range. All other values share a hash table. Runs are made and widened when that is full.
+ */
 final class ValueTallies implements Accumulator {
-    private static final long COUNT_BITS = 0xFFFF_FFFFL;
-    private static final int CACHED_WORDS = 1 << 15;
-    private static final int MAX_WORDS = 1 << 29;
+    /** A run with a value in one place of this many takes as much memory as the hash table would. */
+    private static final int MAX_GAP = 16;
 
-    private final long seed = ThreadLocalRandom.current().nextLong();
+    private static final int MIN_RUN_VALUES = 32;
+    private static final int MAX_RUN_LENGTH = 1 << 24;
+
+    /** Groups come in the order of their first rows, so the later ones are mostly small. */
+    private static final int MAX_RUNS = 1 << 14;
+
     private final boolean floats;
-    private final @Nullable Widener widener;
+    private final @Nullable Supplier<Widener> wideners;
+    private PairCounts pairs = new PairCounts(0);
 
-    /** Open addressing. A slot is a value, and then its group plus one above its count. At most half are taken. */
-    private long[] slots = new long[32];
+    /** By group, for the first ones. */
+    private Run[] runs = {};
 
-    private int taken;
-
-    /** Gives a use to the loads that bring a batch's slots into the cache side by side, as Java cannot prefetch. */
-    @SuppressWarnings("UnusedVariable")
-    private long fetched;
-
-    /** The entries in order of group, made for the results and dropped by {@link #forgetResults}. */
-    private @Nullable ByGroup sorted;
-
+    private long runBytes;
     private int groupCount;
 
+    /** It bounds each count. */
+    private long rowCount;
+
+    /** The pairs in order of group, made for the results and dropped by {@link #trim}. */
+    private @Nullable ByGroup sorted;
+
+    private @Nullable Pending pending;
+
     @SuppressWarnings("ArrayRecordComponent")
-    private record ByGroup(int[] starts, long[] values, long[] counts) {}
+    private record ByGroup(int[] starts, long[] values, int[] counts) {}
+
+    /** {@code values} is about how many of the counts are not 0. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Run(long first, int[] counts, int values) {
+        static final Run NONE = new Run(0, new int[0], 0);
+    }
+
+    /** The pairs of a batch that no run has taken. */
+    private static final class Pending {
+        final int[] groups = new int[Selection.BATCH_ROWS];
+        final long[] values = new long[Selection.BATCH_ROWS];
+        final int[] counts = new int[Selection.BATCH_ROWS];
+    }
 
     /** Gives the wide codes of the first {@code count} of some strings' numbers. */
     interface Widener {
         long[] widen(long[] numbers, int count);
     }
 
-    /** Strings come as numbers, and need a widener. */
-    ValueTallies(boolean floats, @Nullable Widener widener) {
+    /** Strings come as numbers, and need wideners. */
+    ValueTallies(boolean floats, @Nullable Supplier<Widener> wideners) {
         this.floats = floats;
-        this.widener = widener;
+        this.wideners = wideners;
     }
 
     @Override
@@ -59,114 +80,181 @@ final class ValueTallies implements Accumulator {
         add(rows, arguments.x(), -1);
     }
 
-    private void add(Updates rows, long[] values, long sign) {
-        int[] groups = rows.groups();
-        int count = rows.count();
-        long[] codes =
-                floats ? Arrays.stream(values, 0, count).map(Domain::order).toArray() : values;
-        fetch(groups, codes, count);
-        for (int i = 0; i < count; i++) {
-            add(groups[i], codes[i], sign);
+    private void add(Updates rows, long[] values, int sign) {
+        countRows((long) sign * rows.count());
+        Pending batch = pending();
+        for (int i = 0; floats && i < rows.count(); i++) {
+            batch.values[i] = Domain.order(values[i]);
         }
+        Arrays.fill(batch.counts, 0, rows.count(), sign);
+        add(rows.groups(), floats ? batch.values : values, batch.counts, rows.count());
     }
 
-    private void fetch(int[] groups, long[] values, int count) {
-        long[] table = slots;
-        long sum = 0;
-        for (int i = 0; table.length > CACHED_WORDS && i < count; i++) {
-            sum += table[hash(groups[i], values[i]) & (table.length - 2)];
-        }
-        fetched += sum;
-    }
-
-    private int hash(int group, long value) {
-        return (int) (GroupTable.mix((value ^ seed) + group * seed) >>> Integer.SIZE);
-    }
-
-    private void add(int group, long value, long count) {
-        long[] table = slots;
-        long tag = (long) (group + 1) << Integer.SIZE;
-        int mask = table.length - 2;
-        for (int slot = hash(group, value) & mask; ; slot = (slot + 2) & mask) {
-            long entry = table[slot + 1];
-            if (table[slot] == value && (entry & ~COUNT_BITS) == tag) {
-                if ((entry & COUNT_BITS) + count > COUNT_BITS) {
-                    throw ValueCounts.tooLarge();
-                }
-                table[slot + 1] = entry + count;
-                return;
-            }
-            if (entry == 0) {
-                table[slot] = value;
-                table[slot + 1] = tag + count;
-                if (4L * ++taken > table.length) {
-                    rebuild();
-                }
-                return;
-            }
-        }
-    }
-
-    /** Leaves out the values that no row has any longer. */
-    private void rebuild() {
-        long[] old = slots;
-        int live = 0;
-        for (int slot = 0; slot < old.length; slot += 2) {
-            live += (old[slot + 1] & COUNT_BITS) == 0 ? 0 : 1;
-        }
-        boolean crowded = 6L * live > old.length;
-        if (crowded && old.length == MAX_WORDS) {
+    private void countRows(long more) {
+        rowCount += more;
+        if (rowCount > Integer.MAX_VALUE) {
             throw ValueCounts.tooLarge();
         }
-        slots = new long[crowded ? old.length * 2 : old.length];
-        taken = 0;
-        addAll(old, null);
     }
 
-    private void addAll(long[] entries, int @Nullable [] into) {
-        int[] groups = new int[Selection.BATCH_ROWS];
-        long[] values = new long[groups.length];
-        long[] counts = new long[groups.length];
-        for (int slot = 0; slot < entries.length; ) {
-            int found = 0;
-            for (; slot < entries.length && found < groups.length; slot += 2) {
-                groups[found] = groupAt(entries, slot);
-                values[found] = entries[slot];
-                counts[found] = entries[slot + 1] & COUNT_BITS;
-                found += Long.signum(counts[found]);
-            }
-            for (int i = 0; into != null && i < found; i++) {
-                groups[i] = into[groups[i]];
-            }
-            fetch(groups, values, found);
-            for (int i = 0; i < found; i++) {
-                add(groups[i], values[i], counts[i]);
+    private Pending pending() {
+        pending = pending == null ? new Pending() : pending;
+        return pending;
+    }
+
+    private void add(int[] groups, long[] values, int[] counts, int size) {
+        Pending rest = pending();
+        int left = addToRuns(groups, values, counts, size, rest);
+        if (!pairs.hasRoom(left)) {
+            rebuild(left);
+            left = addToRuns(rest.groups, rest.values, rest.counts, left, rest);
+        }
+        pairs.add(rest.groups, rest.values, rest.counts, left);
+    }
+
+    /** Says how many it has left in {@code rest}, which may be where they came from. */
+    private int addToRuns(int[] groups, long[] values, int[] counts, int size, Pending rest) {
+        Run[] known = runs;
+        int left = 0;
+        for (int i = 0; i < size; i++) {
+            Run run = groups[i] < known.length ? known[groups[i]] : Run.NONE;
+            long place = values[i] - run.first;
+            if (place >= 0 && place < run.counts.length) {
+                run.counts[(int) place] += counts[i];
+            } else {
+                rest.groups[left] = groups[i];
+                rest.values[left] = values[i];
+                rest.counts[left++] = counts[i];
             }
         }
+        return left;
     }
 
-    private static int groupAt(long[] entries, int slot) {
-        return (int) (entries[slot + 1] >>> Integer.SIZE) - 1;
+    private void rebuild(int more) {
+        PairCounts old = pairs;
+        int staying = widenRuns();
+        pairs = new PairCounts(Math.max(staying + staying / 2, 2 * groupsWithRuns() + (int) (runBytes / 1024)) + more);
+        var rest = new Pending();
+        old.forEach((groups, values, counts, size) ->
+                pairs.add(rest.groups, rest.values, rest.counts, addToRuns(groups, values, counts, size, rest)));
+    }
+
+    private int groupsWithRuns() {
+        return runBytes == 0 ? 0 : runs.length;
+    }
+
+    /** Makes room in runs for all the pairs of the groups that are worth it, and says how many pairs are left. */
+    private int widenRuns() {
+        int[] sizes = new int[Math.min(groupCount, MAX_RUNS) + 1];
+        long[] least = new long[sizes.length];
+        long[] greatest = new long[sizes.length];
+        Arrays.fill(least, Long.MAX_VALUE);
+        Arrays.fill(greatest, Long.MIN_VALUE);
+        pairs.forEach((groups, values, _, size) -> {
+            for (int i = 0; i < size; i++) {
+                int group = Math.min(groups[i], sizes.length - 1);
+                sizes[group]++;
+                least[group] = Math.min(least[group], values[i]);
+                greatest[group] = Math.max(greatest[group], values[i]);
+            }
+        });
+        int left = sizes[sizes.length - 1];
+        for (int group = 0; group < sizes.length - 1; group++) {
+            left += sizes[group] > 0 && widen(group, least[group], greatest[group], sizes[group]) ? 0 : sizes[group];
+        }
+        return left;
+    }
+
+    private Run runOf(int group) {
+        return group < runs.length ? runs[group] : Run.NONE;
+    }
+
+    /** Gives a group a run with room for some more values, if that is worth it. It must hold all the group's pairs too. */
+    private boolean widen(int group, long least, long greatest, int more) {
+        Run old = runOf(group);
+        long first = old.values == 0 ? least : Math.min(least, old.first);
+        long last = old.values == 0 ? greatest : Math.max(greatest, old.first + old.counts.length - 1);
+        int values = (int) Math.min(MAX_RUN_LENGTH, (long) old.values + more);
+        if (values < MIN_RUN_VALUES
+                || first < Long.MIN_VALUE / 2
+                || last > Long.MAX_VALUE / 2
+                || last - first >= Math.min((long) MAX_GAP * values, MAX_RUN_LENGTH)) {
+            return false;
+        }
+        long margin = (last - first) / 4;
+        first -= old.values > 0 && first == old.first ? 0 : Math.min(margin, Math.abs(first));
+        last += old.values > 0 && greatest < last ? 0 : margin;
+        var run = new Run(first, new int[(int) (last - first + 1)], values);
+        if (old.values > 0) {
+            System.arraycopy(old.counts, 0, run.counts, (int) (old.first - first), old.counts.length);
+        }
+        if (group >= runs.length) {
+            int before = runs.length;
+            runs = Arrays.copyOf(runs, Math.min(2 * group + 1, MAX_RUNS));
+            Arrays.fill(runs, before, runs.length, Run.NONE);
+        }
+        runs[group] = run;
+        runBytes += (long) Integer.BYTES * (run.counts.length - old.counts.length);
+        return true;
     }
 
     @Override
     public void merge(Accumulator other, int[] into) {
-        addAll(((ValueTallies) other).slots, into);
+        var more = (ValueTallies) other;
+        countRows(more.rowCount);
+        for (int group = 0; group < Math.min(more.runs.length, into.length); group++) {
+            merge(into[group], more.runs[group]);
+        }
+        more.pairs.forEach((groups, values, counts, size) -> {
+            for (int i = 0; i < size; i++) {
+                groups[i] = into[groups[i]];
+            }
+            add(groups, values, counts, size);
+        });
+    }
+
+    private void merge(int group, Run run) {
+        Pending batch = pending();
+        for (int place = 0; place < run.counts.length; ) {
+            int found = 0;
+            for (; place < run.counts.length && found < Selection.BATCH_ROWS; place++) {
+                batch.values[found] = run.first + place;
+                batch.counts[found] = run.counts[place];
+                found += Integer.signum(run.counts[place]);
+            }
+            Arrays.fill(batch.groups, 0, found, group);
+            add(batch.groups, batch.values, batch.counts, found);
+        }
     }
 
     @Override
     public BlockColumn column(int from, int count, long[] nulls) {
-        ByGroup entries = sorted();
-        return ResultColumns.strings(
-                from,
-                count,
-                nulls,
-                group -> ValueCounts.encode(
-                        entries.values,
-                        widener != null,
-                        entries.counts,
-                        entries.starts[group],
-                        entries.starts[group + 1]));
+        ByGroup hashed = sorted();
+        Widener widener = wideners == null ? null : wideners.get();
+        return ResultColumns.strings(from, count, nulls, group -> encode(group, hashed, widener));
+    }
+
+    private byte[] encode(int group, ByGroup hashed, @Nullable Widener widener) {
+        Run run = runOf(group);
+        int start = hashed.starts[group];
+        int size = hashed.starts[group + 1] - start;
+        int most = size + 1;
+        for (int count : run.counts) {
+            most += Integer.signum(count);
+        }
+        long[] values = new long[most];
+        long[] counts = new long[most];
+        for (int i = 0; i < size; i++) {
+            values[i] = hashed.values[start + i];
+            counts[i] = hashed.counts[start + i];
+        }
+        for (int place = 0; place < run.counts.length; place++) {
+            values[size] = run.first + place;
+            counts[size] = run.counts[place];
+            size += Integer.signum(run.counts[place]);
+        }
+        return ValueCounts.encode(
+                widener == null ? values : widener.widen(values, size), widener != null, counts, 0, size);
     }
 
     private synchronized ByGroup sorted() {
@@ -176,33 +264,33 @@ final class ValueTallies implements Accumulator {
 
     private ByGroup sort() {
         int[] starts = new int[groupCount + 2];
-        for (int slot = 0; slot < slots.length; slot += 2) {
-            starts[groupAt(slots, slot) + 2] += (slots[slot + 1] & COUNT_BITS) == 0 ? 0 : 1;
-        }
+        pairs.forEach((groups, _, _, size) -> {
+            for (int i = 0; i < size; i++) {
+                starts[groups[i] + 2]++;
+            }
+        });
         for (int group = 1; group < starts.length; group++) {
             starts[group] += starts[group - 1];
         }
-        var entries = new ByGroup(starts, new long[taken], new long[taken]);
-        for (int slot = 0; slot < slots.length; slot += 2) {
-            long count = slots[slot + 1] & COUNT_BITS;
-            if (count != 0) {
-                int place = starts[groupAt(slots, slot) + 1]++;
-                entries.values[place] = slots[slot];
-                entries.counts[place] = count;
+        var entries = new ByGroup(starts, new long[pairs.taken()], new int[pairs.taken()]);
+        pairs.forEach((groups, values, counts, size) -> {
+            for (int i = 0; i < size; i++) {
+                int place = starts[groups[i] + 1]++;
+                entries.values[place] = values[i];
+                entries.counts[place] = counts[i];
             }
-        }
-        return widener == null
-                ? entries
-                : new ByGroup(starts, widener.widen(entries.values, starts[groupCount]), entries.counts);
+        });
+        return entries;
     }
 
-    synchronized void forgetResults() {
+    @Override
+    public synchronized void trim() {
         sorted = null;
+        pending = null;
     }
 
     @Override
     public long sizeBytes() {
-        // Its results take up to as much again.
-        return (long) Long.BYTES * (slots.length + (widener == null ? 2L : 4L) * taken);
+        return pairs.sizeBytes() + runBytes + (long) (Long.BYTES + Integer.BYTES) * pairs.taken();
     }
 }

@@ -101,14 +101,11 @@ final class Vector {
     /** Sets the rows of a mask to the values of a vector that has just as many. */
     void scatter(long[] mask, Vector part) {
         for (int i = 0, next = 0; i < Selection.MASK_WORDS; i++) {
-            nulls[i] &= ~mask[i];
+            nulls[i] = (nulls[i] & ~mask[i])
+                    | (part.hasNulls ? Long.expand(Selection.bitsAt(part.nulls, next), mask[i]) : 0);
+            hasNulls |= nulls[i] != 0;
             for (long word = mask[i]; word != 0; word &= word - 1) {
-                int position = i * Long.SIZE + Long.numberOfTrailingZeros(word);
-                values[position] = part.values[next];
-                if (part.hasNulls && part.isNull(next)) {
-                    setNull(position);
-                }
-                next++;
+                values[i * Long.SIZE + Long.numberOfTrailingZeros(word)] = part.values[next++];
             }
         }
         bounded(Math.min(min, part.min), Math.max(max, part.max));

@@ -21,7 +21,10 @@ final class WideHalf implements Expression {
 
     /** The cell of the number with these halves. */
     static byte[] cell(long low, long high) {
-        return BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)).toByteArray();
+        return BigInteger.valueOf(high)
+                .shiftLeft(Long.SIZE)
+                .add(BigInteger.valueOf(low))
+                .toByteArray();
     }
 
     @Override
@@ -43,7 +46,8 @@ final class WideHalf implements Expression {
             return high ? 0 : Cells.readLong(cell.bytes(), cell.offset(), cell.length());
         }
         return high
-                ? Cells.readLong(cell.bytes(), cell.offset(), highBytes) + (cell.bytes()[cell.offset() + highBytes] < 0 ? 1 : 0)
+                ? Cells.readLong(cell.bytes(), cell.offset(), highBytes)
+                        + (cell.bytes()[cell.offset() + highBytes] < 0 ? 1 : 0)
                 : Cells.readLong(cell.bytes(), cell.offset() + highBytes, Long.BYTES);
     }
 }

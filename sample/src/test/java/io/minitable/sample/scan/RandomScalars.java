@@ -45,7 +45,9 @@ final class RandomScalars {
 
     /** Any but the last, which is only aggregated. */
     Variable anyColumn() {
-        return column(oneIn(RandomTable.SCHEMA.columns().subList(0, column("huge").id())).name());
+        return column(
+                oneIn(RandomTable.SCHEMA.columns().subList(0, column("huge").id()))
+                        .name());
     }
 
     Constant constantFor(Variable column) {
@@ -212,8 +214,10 @@ final class RandomScalars {
     PartialAggregate aggregate() {
         Scalar filter = random.nextInt(3) == 0 ? condition(1) : null;
         Scalar number = column(oneOf("small", "whole", "big", "price", "wide", "single", "measure"));
-        return switch (random.nextInt(9)) { case 8 -> new PartialAggregate(oneOf(Function.SUM, Function.MIN, Function.MAX), List.of(column("huge")), filter);
- case 0 -> new PartialAggregate(Function.COUNT, List.of(), filter);
+        return switch (random.nextInt(9)) {
+            case 8 ->
+                new PartialAggregate(oneOf(Function.SUM, Function.MIN, Function.MAX), List.of(column("huge")), filter);
+            case 0 -> new PartialAggregate(Function.COUNT, List.of(), filter);
             case 1 -> new PartialAggregate(Function.COUNT, List.of(oneOf(anyColumn(), number)), filter);
             case 2, 3 -> new PartialAggregate(Function.SUM, List.of(number), filter);
             case 4, 5 ->

@@ -42,7 +42,8 @@ final class RandomTable {
                     Column.of("coded", ColumnType.TEXT),
                     Column.of("plain", ColumnType.TEXT),
                     Column.of("bytes", ColumnType.BYTEA),
-                    Column.of("token", ColumnType.UUID), Column.of("huge", ColumnType.numeric(38, 18))),
+                    Column.of("token", ColumnType.UUID),
+                    Column.of("huge", ColumnType.numeric(38, 18))),
             "id");
 
     /** Rows of wildness 0 have small positive numbers, 1 have both signs and zeros, and 2 have the ends of their types. */
@@ -119,7 +120,14 @@ final class RandomTable {
             case SMALLINT -> (short) (extreme ? end >> 48 : number % 300);
             case INTEGER -> (int) (extreme ? end >> 32 : number);
             case BIGINT -> extreme ? end : number * (spread > 200 ? 5000 : 1);
-            case NUMERIC -> type.precision() == 38 && spread >= 200 ? new BigDecimal(BigInteger.valueOf(number).shiftLeft(extreme ? 63 : 57).add(BigInteger.valueOf(number % 3)), type.scale()) : BigDecimal.valueOf(extreme ? end / 10_000_000 : number * 25, type.scale());
+            case NUMERIC ->
+                type.precision() == 38 && spread >= 200
+                        ? new BigDecimal(
+                                BigInteger.valueOf(number)
+                                        .shiftLeft(extreme ? 63 : 57)
+                                        .add(BigInteger.valueOf(number % 3)),
+                                type.scale())
+                        : BigDecimal.valueOf(extreme ? end / 10_000_000 : number * 25, type.scale());
             case REAL -> Math.abs(real) == 1e300 ? (float) (real / 1e262) : (float) real;
             case DOUBLE -> real;
             case DATE -> LocalDate.ofInstant(Micros.toInstant(micros), ZoneOffset.UTC);

@@ -232,4 +232,29 @@ class SameAsDuckDbTest {
         }
         assertThat(reuses).isGreaterThan(30);
     }
+
+    /** With this many long blocks, windows are found by indexes, and the tables outgrow the processor's caches. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void windowsOnManyBlocksOfUnorderedTimesAreTheSame(int seed) {
+        fill(seed, seed % 2 == 0 ? 1 : RandomTable.WILDEST);
+        IntStream.range(0, 9).forEach(_ -> table.insert(4200));
+        twin.load(table.shard.view());
+        for (int i = 0; i < 25; i++) {
+            Variable time = column(scalars.oneOf("at", "local", "day"));
+            List<Scalar> window = List.of(
+                    call(">=", time, scalars.constantFor(time)),
+                    call(scalars.oneOf("<", "<=", ">"), time, scalars.constantFor(time)));
+            var counts = new PartialAggregate(
+                    PartialAggregate.Function.VALUE_COUNTS,
+                    List.of(column(scalars.oneOf("id", "whole", "plain", "day"))),
+                    null);
+            twin.check(
+                    withoutHugeFloats(grouped(
+                            window,
+                            List.of(column(scalars.oneOf("id", "flag", "coded"))),
+                            List.of(counts, scalars.aggregate()))),
+                    false);
+        }
+    }
 }
