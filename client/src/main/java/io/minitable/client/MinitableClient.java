@@ -95,8 +95,9 @@ public final class MinitableClient implements AutoCloseable {
         return session;
     }
 
-    /** Takes note of the forces that a new catalog tells of, and lets go of the routes of tables that it no longer has. */
+    /** Takes note of the forces that a new catalog tells of, and lets go of the routes of tables that it no longer has. Whoever calls this must open tables from the latest catalog: its writes to dropped columns are no longer refused. */
     public void follow(Catalog catalog) {
+        writer.followCatalog();
         catalog.tables().stream()
                 .filter(table -> table.descriptor().getAbandonedTabletIdsCount() > 0)
                 .forEach(this::session);

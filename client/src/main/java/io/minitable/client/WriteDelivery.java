@@ -14,6 +14,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Takes one request's writes to their tablet, exactly once. Every attempt has the same sequence number, by which a
@@ -88,7 +91,7 @@ final class WriteDelivery {
                 (route, writes) -> send(route, byTablet.size() == 1 ? part : part.with(writes, newAttempts())));
     }
 
-    /** Keeps the order of writes whose tablet has split: those from {@code cut} on wait for the ones before them. */
+    /** Keeps the order of writes that cannot go together: those from {@code cut} on wait for the ones before them. */
     private void routeInTurn(Part part, int cut) {
         List<PendingWrite> writes = part.writes;
         Part rest = part.with(writes.subList(cut, writes.size()), newAttempts());
@@ -116,6 +119,7 @@ final class WriteDelivery {
                 .addAllGivenUp(window.givenUp())
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(part.firstSent)
+                .setFollowsCatalog(writer.followsCatalog())
                 .setOrder(request.order);
         for (PendingWrite write : part.writes) {
             attempt.addMutations(write.toMutation());
@@ -144,6 +148,8 @@ final class WriteDelivery {
                         restamp(part, response.getTooOldAt());
                     } else if (response.getSequenceTaken()) {
                         changeId(part);
+                    } else if (response.getToDroppedColumnsCount() > 0) {
+                        refuse(part, Set.copyOf(response.getToDroppedColumnsList()));
                     } else if (response.getTooEarly()) {
                         request.oldest.thenRun(() -> route(part));
                     } else {
@@ -185,6 +191,27 @@ final class WriteDelivery {
             retry(
                     new Part(part.writes, window.clientId(), part.firstSent, false, part.attempts),
                     SqlState.UNAVAILABLE.error(cause));
+        }
+    }
+
+    /** Fails the writes at these positions, which have values for dropped columns, and sends the others again. */
+    private void refuse(Part part, Set<Integer> positions) {
+        Map<Boolean, List<PendingWrite>> isStale =
+                part.writes.stream().collect(Collectors.partitioningBy(write -> positions.contains(write.position)));
+        List<PendingWrite> stale = Objects.requireNonNull(isStale.get(true));
+        List<PendingWrite> others = Objects.requireNonNull(isStale.get(false));
+        MinitableException error = SqlState.UNDEFINED_COLUMN.error(
+                "the write has a value for a column that has been dropped",
+                "Open the table again, to see the columns that it has now.");
+        if (request.order == WriteRequest.Order.TOGETHER) {
+            fail(part.with(stale, part.attempts), error);
+            if (!others.isEmpty()) {
+                route(part.with(others, newAttempts()));
+            }
+        } else if (positions.contains(part.writes.getFirst().position)) {
+            fail(part, error);
+        } else {
+            routeInTurn(part, part.writes.indexOf(stale.getFirst()));
         }
     }
 

@@ -11,6 +11,7 @@ final class Writer {
     private static final long MAX_TIMESTAMP_AGE_NANOS = 10_000_000_000L;
 
     private final Environment environment;
+    private volatile boolean followsCatalog;
     private long lastSequence;
     private long seenTimestamp;
     private long seenAtNanos;
@@ -36,6 +37,15 @@ final class Writer {
                     .putByteArray(write.value().toByteArray());
         }
         return hash.getAsLong();
+    }
+
+    /** Notes that the client is told of each new catalog, and opens its tables anew for each statement. Any thread may call. */
+    void followCatalog() {
+        followsCatalog = true;
+    }
+
+    boolean followsCatalog() {
+        return followsCatalog;
     }
 
     long nextSequence() {

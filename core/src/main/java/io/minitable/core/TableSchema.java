@@ -31,6 +31,8 @@ public final class TableSchema {
     /** For each cell of a row, its column's position or {@link #DROPPED}. */
     private final int[] cellColumns;
 
+    private final int lastDroppedCell;
+
     private final List<ColumnType> keyTypes;
     private final Map<String, Integer> positions = new HashMap<>();
 
@@ -47,6 +49,10 @@ public final class TableSchema {
 
     private TableSchema(List<Column> columns, List<Integer> keyColumns, int[] cellColumns) {
         this.cellColumns = cellColumns;
+        this.lastDroppedCell = IntStream.range(0, cellColumns.length)
+                .filter(cell -> cellColumns[cell] == DROPPED)
+                .max()
+                .orElse(-1);
         this.keyColumns = List.copyOf(keyColumns);
         this.columns = IntStream.range(0, columns.size())
                 .mapToObj(i -> keyColumns.contains(i) ? asKeyColumn(columns.get(i)) : columns.get(i))
@@ -212,6 +218,21 @@ public final class TableSchema {
             }
         }
         return bounded(cells.build());
+    }
+
+    /** Whether the row or patch has a value other than NULL for a column that is dropped. */
+    public boolean fillsDroppedColumn(ByteString value) {
+        if (lastDroppedCell < 0) {
+            return false;
+        }
+        RowValue.Cursor cells = new RowValue.Cursor(value.toByteArray());
+        for (int cell = 0; cell <= lastDroppedCell; cell++) {
+            cells.next();
+            if (cellColumns[cell] == DROPPED && !cells.isNull() && !cells.isAbsent()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The row's values in column order. Cells of columns newer than this schema are left out. */

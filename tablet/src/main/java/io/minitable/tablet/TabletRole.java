@@ -112,8 +112,7 @@ public final class TabletRole implements Role {
 
     private void serve(Cluster cluster, TabletSettings settings) {
         Loads loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
-        new WriteService(environment, cluster.clock(), replicas, loads, this::isDiskFull, settings.pendingWriteBytes())
-                .serve();
+        new WriteService(environment, cluster, replicas, loads, this::isDiskFull, settings.pendingWriteBytes()).serve();
         new ReadService(environment, replicas).serve();
         new PinService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();

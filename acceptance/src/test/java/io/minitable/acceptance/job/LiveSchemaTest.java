@@ -8,6 +8,8 @@ import io.minitable.acceptance.Results;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
+import io.minitable.client.Write;
+import io.minitable.client.WriteResult;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
 import java.io.IOException;
@@ -21,12 +23,14 @@ import java.sql.Types;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
@@ -111,7 +115,7 @@ class LiveSchemaTest {
     private void writeFromJava(Table table) {
         while (running.get()) {
             int n = javaWrites.getAndIncrement();
-            table.put(List.of("dropped", n % KEYS, n, "{\"n\":" + n + "}", List.of("dropped")))
+            table.put(Arrays.asList(null, n % KEYS, n, "{\"n\":" + n + "}", null))
                     .join();
             acknowledged.put(Integer.toString(n % KEYS), Integer.toString(n));
         }
@@ -163,6 +167,43 @@ class LiveSchemaTest {
             assertThat(Results.rows(read.executeQuery())).containsExactly(List.of("b", "new"));
         }
         assertThat(cluster.query("SELECT * FROM live_swap")).containsExactly(List.of("1", "b", "later"));
+    }
+
+    @Test
+    void aJavaWriteToADroppedColumnIsRefusedAndItsNeighboursAreNot() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE live_drop (id int PRIMARY KEY, a text, n int)",
+                "INSERT INTO live_drop SELECT i, 'old', 0 FROM generate_series(1, 6) i");
+        try (MinitableClient client = cluster.client()) {
+            Table stale = client.table("live_drop");
+            cluster.execute("ALTER TABLE live_drop DROP a", "ALTER TABLE live_drop ADD a text");
+            IntFunction<Write> toA =
+                    id -> Write.update(stale.key(id), stale.schema().patchOf(Map.of(1, "lost")));
+            IntFunction<Write> toN =
+                    id -> Write.update(stale.key(id), stale.schema().patchOf(Map.of(2, 1)));
+
+            assertThat(outcomes(List.of(stale.put(List.of(7, "lost", 1))))).containsExactly("42703");
+            assertThat(outcomes(stale.writeAll(List.of(toN.apply(1), toA.apply(2), toN.apply(3)))))
+                    .containsExactly("done", "42703", "done");
+            assertThat(outcomes(stale.writeInOrder(List.of(toN.apply(4), toA.apply(5), toN.apply(6)))))
+                    .containsExactly("done", "42703", "42703");
+            client.table("live_drop").put(List.of(7, 1, "kept")).join();
+        }
+        assertThat(cluster.query("SELECT id, a FROM live_drop WHERE n = 1 ORDER BY id"))
+                .containsExactly(
+                        Arrays.asList("1", null),
+                        Arrays.asList("3", null),
+                        Arrays.asList("4", null),
+                        List.of("7", "kept"));
+    }
+
+    private static List<String> outcomes(List<CompletableFuture<WriteResult>> results) {
+        return results.stream()
+                .map(result -> result.handle((_, failure) -> failure == null
+                                ? "done"
+                                : MinitableException.from(failure).state().code())
+                        .join())
+                .toList();
     }
 
     @Test

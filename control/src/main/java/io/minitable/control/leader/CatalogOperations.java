@@ -210,16 +210,18 @@ final class CatalogOperations {
     }
 
     /** The caller reads the catalog itself, so a lone gateway is not waited for. */
-    private OperationResponse awaitGateways(long requestId, CatalogChange change) {
+    private OperationResponse awaitNodes(long requestId, CatalogChange change) {
         long version = term.state().catalog().state().getViewsVersion();
         for (Catalog.Table table : term.state().catalog().tables()) {
             version = Math.max(version, table.descriptor().getAlteredVersion());
         }
-        List<NodeRef> behind = nodes.unawareOf(version).stream()
-                .map(NodeRecord::getDescription)
-                .filter(node -> node.getRolesList().contains(NodeRole.GATEWAY))
-                .map(NodeDescription::getNode)
-                .toList();
+        // Tablet servers refuse a Java client's values for a dropped column.
+        if (change.hasAlterTable()
+                && unaware(NodeRole.TABLET, version).stream().anyMatch(node -> nodes.isUp(node.getId()))
+                && isWithin(PATIENCE, requestId)) {
+            return Operation.waiting("not every tablet server has confirmed the change");
+        }
+        List<NodeRef> behind = unaware(NodeRole.GATEWAY, version);
         if (behind.isEmpty() || nodes.servers(NodeRole.GATEWAY).size() == 1) {
             return Operation.done();
         }
@@ -238,9 +240,17 @@ final class CatalogOperations {
         return Operation.done(detail);
     }
 
+    private List<NodeRef> unaware(NodeRole role, long catalogVersion) {
+        return nodes.unawareOf(catalogVersion).stream()
+                .map(NodeRecord::getDescription)
+                .filter(node -> node.getRolesList().contains(role))
+                .map(NodeDescription::getNode)
+                .toList();
+    }
+
     private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
         if (changesNames(change)) {
-            return awaitGateways(requestId, change);
+            return awaitNodes(requestId, change);
         }
         Optional<TableTablets> table = term.directory().table(tableId);
         Optional<String> unsealed = table.flatMap(found -> found.isRetired()

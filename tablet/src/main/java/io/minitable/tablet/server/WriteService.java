@@ -11,6 +11,8 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.replica.Replica;
@@ -19,6 +21,7 @@ import io.minitable.tablet.state.Mutations;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +35,7 @@ public final class WriteService {
     private static final long REQUEST_OVERHEAD_BYTES = 1024;
 
     private final Environment environment;
+    private final Cluster cluster;
     private final ClusterClock clock;
     private final Replicas replicas;
     private final Loads loads;
@@ -42,13 +46,14 @@ public final class WriteService {
 
     public WriteService(
             Environment environment,
-            ClusterClock clock,
+            Cluster cluster,
             Replicas replicas,
             Loads loads,
             BooleanSupplier diskFull,
             long maxPendingBytes) {
         this.environment = environment;
-        this.clock = clock;
+        this.cluster = cluster;
+        this.clock = cluster.clock();
         this.replicas = replicas;
         this.loads = loads;
         this.diskFull = diskFull;
@@ -81,6 +86,11 @@ public final class WriteService {
         if (request.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
         }
+        List<Integer> stale = toDroppedColumns(request);
+        if (!stale.isEmpty()) {
+            return CompletableFuture.completedFuture(
+                    WriteResponse.newBuilder().addAllToDroppedColumns(stale).build());
+        }
         long bytes = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
         requireRoom(request, bytes);
         pendingBytes.addAndGet(bytes);
@@ -103,6 +113,21 @@ public final class WriteService {
                 case WriteResult.Refused refused -> throw counted(refused.error());
             };
         });
+    }
+
+    /** Such a value would be acknowledged and never be read, even if its writer means a new column of the same name. */
+    private List<Integer> toDroppedColumns(WriteRequest request) {
+        Catalog.Table table = cluster.catalog().table(request.getTableId()).orElse(null);
+        if (table == null || request.getFollowsCatalog()) {
+            return List.of();
+        }
+        List<Integer> positions = new ArrayList<>();
+        for (Mutation mutation : request.getMutationsList()) {
+            if (table.schema().fillsDroppedColumn(mutation.getValue())) {
+                positions.add(mutation.getPosition());
+            }
+        }
+        return positions;
     }
 
     private static WriteResponse tooOld(Replica replica) {
