@@ -112,18 +112,22 @@ class SampleShardsTest {
         SimulatedNode first = scene.cluster.node("s1");
         SimulatedNode.Backup old = first.backUp();
         scene.runSeconds(15);
-        List<Runnable> losses = List.of(
-                () -> first.restore(old),
+        assertRebuilt(scene, () -> first.restore(old), "sample.snapshot.rows");
+        assertRebuilt(
+                scene,
                 () -> first.disks().samples().damage(scene.shards().getFirst().getId()),
-                () -> scene.cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::wipe));
-        for (Runnable loss : losses) {
-            long installed = scene.count("sample.snapshot.rows");
-            loss.run();
-            scene.runSeconds(3);
-            scene.workload.awaitFresh(TABLE);
-            assertThat(scene.count("sample.snapshot.rows")).isGreaterThan(installed);
-        }
+                "sample.copies");
+        assertRebuilt(
+                scene, () -> scene.cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::wipe), "sample.snapshot.rows");
         scene.finish();
+    }
+
+    private static void assertRebuilt(SampleScene scene, Runnable loss, String counter) {
+        long before = scene.count(counter);
+        loss.run();
+        scene.runSeconds(3);
+        scene.workload.awaitFresh(TABLE);
+        assertThat(scene.count(counter)).as(counter).isGreaterThan(before);
     }
 
     @Test

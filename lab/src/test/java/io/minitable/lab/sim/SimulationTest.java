@@ -31,6 +31,7 @@ class SimulationTest {
                         "minitable.sample.gaps",
                         "minitable.sample.skipped.changes",
                         "minitable.sample.snapshot.rows",
+                        "minitable.sample.copies",
                         "minitable.sample.audit.rows",
                         "minitable.sample.lost.histories",
                         "simulation.disasters roll_back right",

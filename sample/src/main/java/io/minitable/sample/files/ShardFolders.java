@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * set aside becomes {@code aside/NUMBER-KIND-shard-ID}, with a note beside it.
  */
 public final class ShardFolders implements ShardFiles {
-    private static final Pattern SHARD = Pattern.compile("^(-?\\d+)(?:\\.history)?$");
+    private static final Pattern SHARD = Pattern.compile("^(-?\\d+)(?:\\.history|\\.draft)?$");
     private static final Pattern COPY = Pattern.compile("^(\\d+)-(\\w+)-shard-(-?\\d+)$");
     private static final String LOST = "lost";
     private static final int LOST_COPIES_PER_SHARD = 3;
@@ -50,6 +50,11 @@ public final class ShardFolders implements ShardFiles {
     /** The store's folder, which may not exist. */
     public Path store(long shardId) {
         return shards.resolve(Long.toString(shardId));
+    }
+
+    /** Where a copy of another replica is gathered. */
+    public Path draft(long shardId) {
+        return shards.resolve(shardId + DurableFiles.DRAFT_SUFFIX);
     }
 
     private Path record(long shardId) {
@@ -137,6 +142,7 @@ public final class ShardFolders implements ShardFiles {
 
     @Override
     public void delete(long shardId) {
+        Folders.delete(draft(shardId));
         Folders.delete(store(shardId));
         Folders.delete(record(shardId));
     }

@@ -5,10 +5,12 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.ExportedFile;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.sample.replica.ShardFiles;
 import io.minitable.sample.replica.ShardStorage;
 import io.minitable.sample.replica.ShardStore;
+import io.minitable.sample.replica.StoreImport;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -92,6 +94,25 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
                 shards.computeIfAbsent(shardId, _ -> new TreeMap<>()), () -> damaged.contains(shardId));
         opened.put(shardId, store);
         return store;
+    }
+
+    @Override
+    public StoreImport beginImport(long shardId) {
+        SortedMap<String, ByteString> files = new TreeMap<>();
+        return new StoreImport() {
+            @Override
+            public void append(ExportedFile file, ByteString piece) {
+                files.merge(file.getName(), piece, ByteString::concat);
+            }
+
+            @Override
+            public void install() {
+                shards.put(shardId, MemoryExport.parse(files));
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.replica.ShardStore;
+import io.minitable.sample.replica.StoreExport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,11 @@ final class MemoryShardStore implements ShardStore {
             public void save() {
                 disk.clear();
                 disk.putAll(saved);
+            }
+
+            @Override
+            public StoreExport export(KeyRange keys) {
+                return new MemoryExport(saved, keys);
             }
 
             @Override

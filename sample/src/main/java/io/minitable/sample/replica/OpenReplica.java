@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +65,11 @@ final class OpenReplica {
     }
 
     /** A store that has just been opened, and the frontiers of its bands. */
-    record Opened(ShardStore store, Collection<KeyRangeMap<Long>> frontiers) {}
+    record Opened(ShardStore store, Collection<KeyRangeMap<Long>> frontiers) {
+        boolean isEmpty() {
+            return frontiers.stream().allMatch(band -> band.size() == 0);
+        }
+    }
 
     private record Saved(Map<Long, KeyRangeMap<Long>> floors, Map<Long, KeyRangeMap<Long>> frontiers) {
         Coverage coverage(long bandId, KeyRange keys) {
@@ -117,6 +122,11 @@ final class OpenReplica {
 
     Collection<Band> bands() {
         return bands.values();
+    }
+
+    boolean isComplete(long bandId) {
+        Band band = bands.get(bandId);
+        return band != null && band.isComplete();
     }
 
     /** Whether the store already has exactly the table's columns and bands. */
@@ -296,18 +306,37 @@ final class OpenReplica {
     }
 
     private CompletableFuture<Void> checkpoint(Map<Long, KeyRangeMap<Long>> frontiers) {
+        return checkpoint(frontiers, _ -> Optional.empty()).thenRun(() -> {});
+    }
+
+    /** Makes a checkpoint, and gives its files for some keys if it can. */
+    CompletableFuture<Optional<StoreExport>> export(KeyRange range) {
+        return checkpoint(frontiers(), saved -> {
+            try {
+                return Optional.of(saved.export(range));
+            } catch (MinitableException failure) {
+                LOG.warn("A sample shard cannot be exported: {}", failure.getMessage());
+                return Optional.empty();
+            }
+        });
+    }
+
+    private <T> CompletableFuture<Optional<T>> checkpoint(
+            Map<Long, KeyRangeMap<Long>> frontiers, Function<ShardStore.Checkpoint, Optional<T>> whenSaved) {
         Worker.Task saveHistory = history.saver();
         ShardStore.Checkpoint checkpoint = store.checkpoint(frontiers);
-        return worker.run(() -> {
+        return worker.call(() -> {
             try (checkpoint) {
                 saveHistory.run();
                 meters.checkpoints().record(checkpoint::save);
+                return whenSaved.apply(checkpoint);
             } catch (MinitableException failure) {
                 if (!failure.is(SqlState.DISK_FULL)) {
                     throw failure;
                 }
                 meters.failedCheckpoints().increment();
                 LOG.warn("A sample shard cannot be saved, and goes on in memory: {}", failure.getMessage());
+                return Optional.empty();
             }
         });
     }

@@ -34,6 +34,7 @@ final class Replicas {
     private final Worker worker;
     private final SampleMeters meters;
     private final HistoryCheck check;
+    private final Imports imports;
     private final SortedMap<Long, ShardReplica> replicas = new TreeMap<>();
     private final Map<Long, Long> leftAtNanos = new HashMap<>();
     private final Set<Long> keptIds = new HashSet<>();
@@ -46,6 +47,7 @@ final class Replicas {
         this.storage = storage;
         this.meters = meters;
         this.check = check;
+        this.imports = new Imports(environment, storage, meters);
         this.worker = environment.newBackgroundWorker("sample-disk", DISK_THREADS);
     }
 
@@ -79,18 +81,8 @@ final class Replicas {
 
     /** Whether it knows what it should hold, and holds all of that in every ready band. */
     boolean isComplete() {
-        return catalog != null && replicas.values().stream().allMatch(Replicas::holdsReadyBands);
-    }
-
-    private static boolean holdsReadyBands(ShardReplica replica) {
-        Assignment assignment = replica.assignment();
-        OpenReplica open = replica.open();
-        return assignment == null
-                || assignment.table().descriptor().getBandsList().stream()
-                        .filter(band -> band.getReady())
-                        .allMatch(ready -> open != null
-                                && open.bands().stream()
-                                        .anyMatch(band -> band.id() == ready.getId() && band.isComplete()));
+        return catalog != null
+                && replicas.values().stream().allMatch(replica -> replica.assignment() == null || replica.isWhole());
     }
 
     CompletableFuture<Void> shutDown() {
@@ -148,6 +140,6 @@ final class Replicas {
 
     private ShardReplica replica(long shardId) {
         return replicas.computeIfAbsent(
-                shardId, id -> new ShardReplica(id, storage, worker, meters, check, this::changed));
+                shardId, id -> new ShardReplica(id, storage, worker, meters, check, imports, this::changed));
     }
 }

@@ -16,6 +16,9 @@ record SampleMeters(
         Counter auditedRows,
         Counter auditMismatches,
         Counter failedCheckpoints,
+        Counter copies,
+        Counter failedCopies,
+        Counter copiedBytes,
         Timer checkpoints,
         Timer folds) {
 
@@ -31,6 +34,9 @@ record SampleMeters(
                 counter(meters, "audit.rows", "Source rows that audits have compared"),
                 counter(meters, "audit.mismatches", "Keys in which an audit found a replica to differ"),
                 counter(meters, "failed.checkpoints", "Checkpoints that the disk had no room for"),
+                counter(meters, "copies", "Replicas that were filled with the files of another"),
+                counter(meters, "failed.copies", "Copies of another replica that were given up"),
+                counter(meters, "copied.bytes", "Bytes fetched from other replicas"),
                 Timer.builder("minitable.sample.checkpoints")
                         .description("Checkpoints, which make a store durable")
                         .register(meters),

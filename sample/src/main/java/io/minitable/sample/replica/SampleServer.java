@@ -36,6 +36,7 @@ public final class SampleServer implements Role {
         Audits audits =
                 new Audits(new ReplicaAudit.Tools(environment, controllers, server.admission, auditor), replicas);
         FoldScheduler folds = new FoldScheduler(environment, replicas, reporter);
+        Exports exports = new Exports(environment, replicas);
         environment.loop().execute(() -> {
             replicas.start();
             check.start(replicas);
@@ -44,6 +45,7 @@ public final class SampleServer implements Role {
             folds.start();
             intake.start();
             audits.start();
+            exports.start();
             cluster.onCatalog(environment.loop(), replicas::follow);
             environment.loop().every(HEALTH_INTERVAL, () -> server.healthy = replicas.isComplete());
         });

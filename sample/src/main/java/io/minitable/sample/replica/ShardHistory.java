@@ -6,11 +6,14 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.ExportReply;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.Recollection;
 import io.minitable.protocol.ShardHistoryRecord;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.WitnessedKeys;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.history.Lineages;
@@ -86,6 +89,37 @@ final class ShardHistory {
                 band.parts().forEach(part -> witness.hear(part.range(), Lineages.of(List.of(), part.value())));
             }
         }
+    }
+
+    /** What a copy of these keys must carry, if its checkpoint begins now. */
+    ExportReply.Builder export(KeyRange keys) {
+        ExportReply.Builder export = ExportReply.newBuilder().setLastAbandonedTabletId(lastAbandonedTabletId);
+        for (WitnessedKeys seen : witness.save()) {
+            keys.intersection(Messages.range(seen.getKeys()))
+                    .ifPresent(shared -> export.addWitnessed(seen.toBuilder().setKeys(Messages.of(shared))));
+        }
+        return export;
+    }
+
+    /** Whether another replica's rows are provably of the history that this one has witnessed, if any. */
+    boolean canAdopt(ExportReply export, TableDescriptor table) {
+        return export.getLastAbandonedTabletId() == lastAbandoned(table)
+                && (!recorded || lastAbandonedTabletId == lastAbandoned(table))
+                && hearAll(new Witness(witness.save(), BRANCHES), export);
+    }
+
+    /** Witnesses all that a replica has whose rows it {@link #canAdopt}. */
+    void adopt(ExportReply export, TableDescriptor table) {
+        opened(List.of(), table);
+        if (!hearAll(witness, export)) {
+            throw new IllegalStateException("the copy of shard " + shardId + " is of another history");
+        }
+    }
+
+    private static boolean hearAll(Witness hearer, ExportReply export) {
+        return export.getWitnessedList().stream()
+                .allMatch(seen ->
+                        hearer.hear(Messages.range(seen.getKeys()), seen.getLineage()) == Witness.Verdict.Plain.AGREED);
     }
 
     void noteAssignment(TableDescriptor table, long catalogVersion) {

@@ -3,6 +3,7 @@ package io.minitable.sample.replica;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
@@ -10,6 +11,7 @@ import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One shard's place on this server: it opens and deletes the store, and runs the disk work in order. A store that fails
- * is closed. One with a defect is also set aside, and the source then fills a new one.
+ * is closed. One with a defect is also set aside. An empty store is copied from another replica, or else filled by the source.
  */
 final class ShardReplica {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
@@ -29,14 +31,20 @@ final class ShardReplica {
     private final Worker worker;
     private final SampleMeters meters;
     private final HistoryCheck check;
+    private final Imports imports;
     private final Runnable onChange;
     private final SnapshotQueue snapshots = new SnapshotQueue(this);
     private CompletableFuture<Void> lastTask = Futures.done();
     private @Nullable Assignment assignment;
     private @Nullable ShardHistory history;
     private @Nullable OpenReplica open;
+
+    /** While there is one the store is closed, so segments are declined and no tablet sends a snapshot. */
+    private @Nullable ReplicaCopy copy;
+
     private boolean reconciling;
     private boolean deleted;
+    private boolean stopped;
     private long auditedRows;
     private long auditMismatches;
 
@@ -49,12 +57,14 @@ final class ShardReplica {
             Worker worker,
             SampleMeters meters,
             HistoryCheck check,
+            Imports imports,
             Runnable onChange) {
         this.shardId = shardId;
         this.storage = storage;
         this.worker = worker;
         this.meters = meters;
         this.check = check;
+        this.imports = imports;
         this.onChange = onChange;
     }
 
@@ -77,6 +87,15 @@ final class ShardReplica {
     @Nullable
     ShardHistory history() {
         return history;
+    }
+
+    /** Whether it is wanted, and holds all its keys in every ready band. */
+    boolean isWhole() {
+        OpenReplica now = open;
+        return assignment != null
+                && assignment.table.descriptor().getBandsList().stream()
+                        .filter(BandDescriptor::getReady)
+                        .allMatch(ready -> now != null && now.isComplete(ready.getId()));
     }
 
     /** Whether the store may take rows of this lineage. Asking may condemn it. */
@@ -120,7 +139,7 @@ final class ShardReplica {
 
     /** Whether it is unwanted and closed. Its files stay until its history has been handed over. */
     boolean isRetired() {
-        return assignment == null && open == null && !reconciling && history != null;
+        return assignment == null && open == null && copy == null && !reconciling && history != null;
     }
 
     /** Sets what it should hold, or null for nothing, and moves towards that. Repeat this until it is so. */
@@ -129,7 +148,7 @@ final class ShardReplica {
         if (wanted != null && history != null) {
             history.noteAssignment(wanted.table.descriptor(), wanted.catalogVersion);
         }
-        if (!reconciling && !isSettled()) {
+        if (!reconciling && !stopped && !isSettled()) {
             reconciling = true;
             enqueue(this::reconcile).whenComplete((_, failure) -> {
                 reconciling = false;
@@ -142,9 +161,12 @@ final class ShardReplica {
 
     private boolean isSettled() {
         if (assignment == null) {
-            return deleted || (open == null && history != null && !history.isHandedOver());
+            return deleted || (open == null && copy == null && history != null && !history.isHandedOver());
         }
-        return open != null && open.matches(assignment.table) && !open.store().damaged();
+        return copy != null
+                || (open != null
+                        && open.matches(assignment.table)
+                        && !open.store().damaged());
     }
 
     private CompletableFuture<Void> reconcile() {
@@ -169,9 +191,26 @@ final class ShardReplica {
                 .thenCompose(loaded -> worker.call(() -> openStore(wanted.table))
                         .thenCompose(opened -> {
                             loaded.noteAssignment(wanted.table.descriptor(), wanted.catalogVersion);
+                            Optional<ReplicaCopy> planned =
+                                    opened.isEmpty() ? imports.plan(shardId, wanted, loaded) : Optional.empty();
+                            if (planned.isPresent()) {
+                                return worker.run(opened.store()::close).thenRun(() -> begin(planned.get()));
+                            }
                             open = new OpenReplica(wanted, opened, loaded, worker, meters);
                             return follow(open, wanted.table);
                         }));
+    }
+
+    /** It runs outside the queue, so that it holds up neither the server's folds nor its own end. */
+    private void begin(ReplicaCopy planned) {
+        copy = planned;
+        planned.start();
+        planned.ended().thenRun(() -> {
+            if (planned.equals(copy)) {
+                copy = null;
+                assign(assignment);
+            }
+        });
     }
 
     private OpenReplica.Opened openStore(Catalog.Table table) {
@@ -239,6 +278,7 @@ final class ShardReplica {
 
     /** Closes the store after the queued work, and keeps all that it has applied and witnessed. */
     CompletableFuture<Void> shutDown() {
+        stopped = true;
         return withStore(OpenReplica::checkpoint)
                 .exceptionallyCompose(_ -> Futures.done())
                 .thenCompose(_ -> enqueue(this::close));
@@ -280,6 +320,12 @@ final class ShardReplica {
     }
 
     private CompletableFuture<Void> close() {
+        ReplicaCopy copying = copy;
+        copy = null;
+        if (copying != null) {
+            copying.cancel();
+            return copying.ended();
+        }
         OpenReplica closing = open;
         open = null;
         if (closing == null) {

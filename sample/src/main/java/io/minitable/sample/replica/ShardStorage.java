@@ -14,6 +14,9 @@ public interface ShardStorage extends AutoCloseable {
      */
     ShardStore open(long shardId, TableSchema schema);
 
+    /** Begins a store that is to replace the shard's. */
+    StoreImport beginImport(long shardId);
+
     @Override
     void close();
 }

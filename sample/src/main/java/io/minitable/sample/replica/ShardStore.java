@@ -30,6 +30,9 @@ public interface ShardStore extends AutoCloseable {
         /** Makes it durable, atomically. If this fails with 53100, the store is still sound. */
         void save();
 
+        /** The saved rows, floors and frontiers of some keys. The store is still sound if this fails. */
+        StoreExport export(KeyRange keys);
+
         @Override
         void close();
     }

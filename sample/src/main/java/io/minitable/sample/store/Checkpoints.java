@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.primitives.Longs;
 import io.minitable.core.DurableFiles;
+import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -13,16 +14,20 @@ import io.minitable.protocol.SavedBlock;
 import io.minitable.protocol.SavedDictionary;
 import io.minitable.protocol.StoreManifest;
 import io.minitable.rpc.Messages;
+import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.Dictionaries;
 import io.minitable.sample.block.Memory;
 import io.minitable.sample.block.ShardColumns;
 import io.minitable.sample.block.Visibility;
+import io.minitable.sample.replica.StoreExport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -33,7 +38,7 @@ import java.util.stream.Stream;
  */
 final class Checkpoints {
     private static final int FORMAT_VERSION = 1;
-    private static final String MANIFEST = "manifest";
+    static final String MANIFEST = "manifest";
 
     private final Path folder;
     private final ShardColumns columns;
@@ -42,6 +47,9 @@ final class Checkpoints {
 
     /** The files that the manifest on the disk may name. */
     private Set<Path> needed = new HashSet<>();
+
+    /** The last manifest that was saved, without its bands. */
+    private StoreManifest lastHeader = StoreManifest.getDefaultInstance();
 
     /** A band as it was when it had exactly the changes up to these frontiers. */
     record BandCheckpoint(long id, BandState state, KeyRangeMap<Long> frontiers) {}
@@ -122,12 +130,28 @@ final class Checkpoints {
             for (Dictionaries.Entry entry : coding.entries()) {
                 manifest.addDictionaries(dictionaries.save(entry));
             }
-            bands.forEach(band -> manifest.addBands(describe(band)));
+            lastHeader = manifest.build();
+            bands.forEach(band -> manifest.addBands(describe(band, KeyRange.ALL)));
             publish(manifest.build());
         } finally {
             blocks.deleteGarbage(needed);
             dictionaries.deleteGarbage(coding.entries(), needed);
         }
+    }
+
+    /** Some keys of the bands that have just been saved, under the same lease. A block with other keys too is taken whole. */
+    StoreExport export(List<BandCheckpoint> bands, KeyRange keys) throws IOException {
+        StoreManifest.Builder manifest = lastHeader.toBuilder();
+        bands.forEach(band -> manifest.addBands(describe(band, keys)));
+        Map<Path, Long> sizes = new LinkedHashMap<>();
+        manifest.getDictionariesList()
+                .forEach(saved -> sizes.put(dictionaries.file(saved.getNumber()), saved.getFileBytes()));
+        for (SavedBand band : manifest.getBandsList()) {
+            for (SavedBlock block : band.getBlocksList()) {
+                sizes.put(blocks.file(block.getNumber()), Files.size(blocks.file(block.getNumber())));
+            }
+        }
+        return new ExportedFiles(Packed.pack(manifest.build()), sizes);
     }
 
     private void publish(StoreManifest manifest) throws IOException {
@@ -155,26 +179,33 @@ final class Checkpoints {
         return files;
     }
 
-    private static SavedBand describe(BandCheckpoint band) {
+    private static SavedBand describe(BandCheckpoint band, KeyRange keys) {
         SavedBand.Builder saved = SavedBand.newBuilder()
                 .setId(band.id)
                 .setHashes(Messages.of(band.state.blocks().hashes()))
-                .addAllFloors(listOf(band.state.floors()))
-                .addAllFrontiers(listOf(band.frontiers));
+                .addAllFloors(listOf(band.state.floors(), keys))
+                .addAllFrontiers(listOf(band.frontiers, keys));
         for (Part part : band.state.parts()) {
+            long[] kept = part.visibility.kept();
+            part.block().keepKeys(kept, keys);
+            if (Bitmaps.count(kept) == 0) {
+                continue;
+            }
             SavedBlock.Builder block = saved.addBlocksBuilder()
                     .setNumber(part.stored.number)
                     .setInBase(part.stored.inBase)
-                    .addAllKept(Longs.asList(part.visibility.kept()));
+                    .addAllKept(Longs.asList(kept));
             for (int death = 0; death < part.visibility.deathCount(); death++) {
-                block.addDeadRows(part.visibility.deadRow(death)).addDeathTimes(part.visibility.deathTime(death));
+                if (Bitmaps.get(kept, part.visibility.deadRow(death))) {
+                    block.addDeadRows(part.visibility.deadRow(death)).addDeathTimes(part.visibility.deathTime(death));
+                }
             }
         }
         return saved.build();
     }
 
-    private static List<KeysAt> listOf(KeyRangeMap<Long> timestamps) {
-        return timestamps.parts().stream()
+    private static List<KeysAt> listOf(KeyRangeMap<Long> timestamps, KeyRange keys) {
+        return timestamps.within(keys).stream()
                 .map(part -> KeysAt.newBuilder()
                         .setKeys(Messages.of(part.range()))
                         .setTimestamp(part.value())

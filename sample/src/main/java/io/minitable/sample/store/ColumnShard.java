@@ -15,6 +15,7 @@ import io.minitable.sample.block.RowDecoder;
 import io.minitable.sample.block.ShardColumns;
 import io.minitable.sample.block.ShardView;
 import io.minitable.sample.replica.ShardStore;
+import io.minitable.sample.replica.StoreExport;
 import io.minitable.sample.store.Checkpoints.BandCheckpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -282,13 +283,24 @@ public final class ColumnShard implements ShardStore {
             }
         });
         return new Checkpoint() {
+            private List<BandCheckpoint> saved = List.of();
+
             @Override
             public void save() {
                 try {
-                    checkpoints.save(
-                            write(() -> marked.stream().map(Supplier::get).toList()));
+                    saved = write(() -> marked.stream().map(Supplier::get).toList());
+                    checkpoints.save(saved);
                 } catch (IOException e) {
                     throw MinitableException.ofDisk("saving " + folder, e);
+                }
+            }
+
+            @Override
+            public StoreExport export(KeyRange keys) {
+                try {
+                    return checkpoints.export(saved, keys);
+                } catch (IOException e) {
+                    throw MinitableException.ofDisk("exporting " + folder, e);
                 }
             }
 

@@ -10,6 +10,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
 import io.minitable.sample.files.ShardFolders;
 import io.minitable.sample.replica.ShardStorage;
+import io.minitable.sample.replica.StoreImport;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,6 +117,7 @@ public final class ColumnStorage implements ShardStorage {
 
     @Override
     public ColumnShard open(long shardId, TableSchema schema) {
+        Folders.delete(folders.draft(shardId));
         var shard = new ColumnShard(
                 Folders.create(folders.store(shardId)), saved -> saved.orElse(schema), leases, memory, helpers);
         try {
@@ -129,9 +131,27 @@ public final class ColumnStorage implements ShardStorage {
         return shard;
     }
 
+    @Override
+    public StoreImport beginImport(long shardId) {
+        return new ImportedFiles(folders.draft(shardId), folders.store(shardId));
+    }
+
+    /** Reads all of a closed store, and fails if a file is missing or fails a checksum. */
+    static void verify(Path folder) {
+        var leases = new Leases();
+        try (ColumnShard shard = inspect(folder, leases)) {
+            shard.blocks().forEach(stored -> stored.block.verify());
+        } finally {
+            reclaim(leases);
+        }
+    }
+
     /** Opens a store that no server has open, such as one that was set aside. Reading it writes nothing. */
     public static ColumnShard inspect(Path folder) {
-        var leases = new Leases();
+        return inspect(folder, new Leases());
+    }
+
+    private static ColumnShard inspect(Path folder, Leases leases) {
         return new ColumnShard(
                 folder,
                 saved -> saved.orElseThrow(
@@ -150,6 +170,10 @@ public final class ColumnStorage implements ShardStorage {
 
     /** Frees the memory that no reader has any more. It goes round twice, as freeing a block may retire a dictionary. */
     void reclaim() {
+        reclaim(leases);
+    }
+
+    private static void reclaim(Leases leases) {
         leases.reclaim();
         leases.reclaim();
     }

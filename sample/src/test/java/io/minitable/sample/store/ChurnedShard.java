@@ -18,6 +18,7 @@ import io.minitable.sample.block.ShardView;
 import io.minitable.sample.block.Slice;
 import io.minitable.sample.block.Values;
 import io.minitable.sample.replica.ShardStore;
+import io.minitable.sample.replica.StoreExport;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.nio.file.Path;
@@ -110,6 +111,13 @@ final class ChurnedShard implements AutoCloseable {
     void checkpoint() {
         try (ShardStore.Checkpoint checkpoint = beginCheckpoint()) {
             checkpoint.save();
+        }
+    }
+
+    StoreExport export(KeyRange keys) {
+        try (ShardStore.Checkpoint checkpoint = beginCheckpoint()) {
+            checkpoint.save();
+            return checkpoint.export(keys);
         }
     }
 
