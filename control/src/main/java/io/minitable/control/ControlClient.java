@@ -19,6 +19,8 @@ import io.minitable.protocol.KeptData;
 import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.ListTabletsResponse;
+import io.minitable.protocol.LocateRequest;
+import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.MoveTablet;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.OperationRequest;
@@ -36,6 +38,7 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
+import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -157,6 +160,29 @@ public final class ControlClient {
                 .setSplitTablet(SplitAtKey.newBuilder().setTable(table).setKey(key.toByteString())));
     }
 
+    /** Merges the tablet that holds the key into the one before it. Fails with 22023 if it is the first. */
+    public CompletableFuture<String> mergeTablet(long tableId, Key key) {
+        LocateRequest locate = LocateRequest.newBuilder()
+                .setTableId(tableId)
+                .setStartKey(key.toByteString())
+                .setMaxRoutes(1)
+                .build();
+        CompletableFuture<String> result = new CompletableFuture<>();
+        controllers
+                .call(RoutingMethods.LOCATE, locate, ATTEMPT_TIMEOUT, TIMEOUT)
+                .whenComplete((found, failure) -> {
+                    if (failure == null) {
+                        MergeKeys.Builder keys = MergeKeys.newBuilder()
+                                .setTableId(tableId)
+                                .setKeys(found.getRoutes(0).getKeys());
+                        operate(OperationRequest.newBuilder().setMergeTablets(keys), result);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+        return result;
+    }
+
     public CompletableFuture<String> moveTablet(long tabletId, String fromNode, String toNode) {
         return operate(OperationRequest.newBuilder()
                 .setMoveTablet(MoveTablet.newBuilder()
@@ -223,6 +249,11 @@ public final class ControlClient {
 
     private CompletableFuture<String> operate(OperationRequest.Builder request) {
         CompletableFuture<String> result = new CompletableFuture<>();
+        operate(request, result);
+        return result;
+    }
+
+    private void operate(OperationRequest.Builder request, CompletableFuture<String> result) {
         environment.loop().execute(() -> {
             request.setRequestId(environment.random().nextLong())
                     .setCatalogVersion(cluster.catalog().version())
@@ -230,7 +261,6 @@ public final class ControlClient {
                             Math.max(request.getReachedMicros(), cluster.clock().lowerBoundMicros()));
             repeat(request.build(), result);
         });
-        return result;
     }
 
     private void repeat(OperationRequest request, CompletableFuture<String> result) {

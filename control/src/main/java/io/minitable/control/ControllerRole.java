@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 /** A controller: one replica of the catalog, the placement, the clock's ceiling and the watermarks. */
 public final class ControllerRole implements Role {
     private static final List<String> TABLET_STATES =
-            List.of("ready", "starting", "moving", "degraded", "unavailable", "sealing");
+            List.of("ready", "starting", "moving", "merging", "degraded", "unavailable", "sealing");
     private static final List<String> NODE_STATES =
             List.of("up", "slow", "full", "draining", "drained", "down", "gone");
 

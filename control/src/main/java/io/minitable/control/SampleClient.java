@@ -1,5 +1,7 @@
 package io.minitable.control;
 
+import com.google.protobuf.MessageLite;
+import io.minitable.control.shard.ShardPlanner;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
@@ -7,12 +9,15 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.AuditCount;
 import io.minitable.protocol.AuditReply;
 import io.minitable.protocol.AuditRequest;
+import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.SplitAtKey;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Method;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
@@ -57,10 +62,25 @@ public final class SampleClient {
                 .setTable(table)
                 .setKey(key.toByteString())
                 .build();
+        return reshape(ShardMethods.SPLIT, request);
+    }
+
+    /** Merges the shard that holds the key into the one before it, which takes as long as a split. */
+    public CompletableFuture<String> mergeShard(Catalog.Table table, Key key) {
+        ShardDescriptor shard = ShardPlanner.servingAt(table.descriptor().getShardsList(), key);
+        return reshape(
+                ShardMethods.MERGE,
+                MergeKeys.newBuilder()
+                        .setTableId(table.id())
+                        .setKeys(shard.getKeys())
+                        .build());
+    }
+
+    private <Q extends MessageLite> CompletableFuture<String> reshape(Method<Q, OperationResponse> method, Q request) {
         CompletableFuture<String> result = new CompletableFuture<>();
         return settle(
                 result,
-                repeat(() -> controllers.call(ShardMethods.SPLIT, request, TIMEOUT), done -> done.getDone(), result)
+                repeat(() -> controllers.call(method, request, TIMEOUT), done -> done.getDone(), result)
                         .thenCompose(response -> cluster.refreshCatalog().thenApply(_ -> response.getDetail())));
     }
 

@@ -8,6 +8,7 @@ import io.minitable.replication.disk.FileDisk;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Role;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablets;
@@ -49,6 +50,7 @@ public final class TabletRole implements Role {
 
     private final Environment environment;
     private final ClusterClock clock;
+    private final Cluster cluster;
     private final StoreKeeper keeper;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
@@ -69,13 +71,14 @@ public final class TabletRole implements Role {
             AsideFolder aside,
             TabletSettings settings) {
         this.environment = environment;
+        this.cluster = cluster;
         clock = cluster.clock();
         keeper = new StoreKeeper(environment, store, settings);
         replicas = new Replicas(environment, cluster.clock(), keeper, settings);
         ticker = new Ticker(environment.loop(), cluster, replicas, settings.tick());
         host = ReplicationHost.start(environment, "tablet", log, replicas);
         abandonments = new Abandonments(environment, replicas, keeper, host, aside);
-        recollections = new Recollections(environment, cluster, replicas, abandonments);
+        recollections = new Recollections(environment, cluster, replicas, keeper, abandonments);
         recollections.start();
         merger = new Merger(environment, cluster, replicas, host, abandonments, settings);
         merger.start();
@@ -152,14 +155,18 @@ public final class TabletRole implements Role {
 
     private void checkHealth() {
         healthy = !stopping
-                && host.groups().stream().allMatch(group -> group.status().caughtUp() || isFrozen(group.id()));
+                && host.groups().stream().allMatch(group -> group.status().caughtUp() || isOutOfService(group.id()));
         warmUp.note(healthy);
     }
 
-    /** Such a replica loses its leader as soon as it has been absorbed, and is needed no more. */
-    private boolean isFrozen(long tabletId) {
+    /** A frozen replica loses its leader once it is absorbed, and nobody repairs those of a table that was forgotten. */
+    private boolean isOutOfService(long tabletId) {
         Replica replica = replicas.serving(tabletId);
-        return replica != null && replica.isFrozen();
+        Catalog catalog = cluster.catalog();
+        return replica != null
+                && (replica.isFrozen()
+                        || catalog.keptTable(replica.tableId()).isPresent()
+                        || catalog.isForgotten(replica.tableId()));
     }
 
     @Override

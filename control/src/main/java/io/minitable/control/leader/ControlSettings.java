@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.placement.MergePolicy;
 import io.minitable.control.placement.SplitPolicy;
 import io.minitable.control.placement.TablePlacer;
 import io.minitable.core.Settings;
@@ -10,6 +11,7 @@ import java.time.Duration;
  * The controllers' settings.
  *
  * @param repairAfter how long a node may be silent before its replicas are rebuilt elsewhere
+ * @param mergePatience how long tablets or shards must have been small before they merge
  * @param balancePatience how long a difference in load must last before replicas move for it
  * @param movesPerServer the copies that a server sends or receives at once for balance; repairs may use twice as many
  * @param teamServers the servers that share a run of a new table's tablets
@@ -18,6 +20,7 @@ public record ControlSettings(
         int tabletReplicas,
         Duration repairAfter,
         SplitPolicy splits,
+        Duration mergePatience,
         boolean balance,
         Duration balancePatience,
         int movesPerServer,
@@ -36,6 +39,14 @@ public record ControlSettings(
         }
     }
 
+    public MergePolicy merges() {
+        return new MergePolicy(splits, mergePatience);
+    }
+
+    public static Duration mergePatience(Settings settings) {
+        return settings.duration("controller.merge_patience", Duration.ofSeconds(10));
+    }
+
     public static ControlSettings from(Settings settings) {
         return new ControlSettings(
                 settings.count("controller.tablet_replicas", 3),
@@ -44,6 +55,7 @@ public record ControlSettings(
                         settings.bytes("controller.split_bytes", 512L << 20),
                         settings.count("controller.split_writes_per_second", 5_000),
                         settings.orZero().duration("controller.split_patience", Duration.ofSeconds(10))),
+                mergePatience(settings),
                 settings.flag("controller.balance", true),
                 settings.orZero().duration("controller.balance_patience", Duration.ofMinutes(3)),
                 settings.count("controller.moves_per_server", 2),

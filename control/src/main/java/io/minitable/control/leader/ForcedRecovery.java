@@ -1,6 +1,8 @@
 package io.minitable.control.leader;
 
 import io.minitable.control.state.NodeRegistry;
+import io.minitable.control.state.TableTablets;
+import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -19,11 +21,15 @@ import io.minitable.rpc.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,15 +127,19 @@ final class ForcedRecovery {
                     "Lost replicas of a tablet that still has its majority are replaced by themselves.");
         }
         // Learners and former members count too, and so do the replicas that it was to be made from.
+        LongPredicate isOwn = id -> id == tabletId || id == entry.getPredecessorId();
+        TableTablets table =
+                term.directory().table(entry.getTablet().getTableId()).orElseThrow();
         return commands.inspect(
                         nodes,
                         tablets,
-                        replica ->
-                                replica.getTabletId() == tabletId || replica.getTabletId() == entry.getPredecessorId())
-                .thenCompose(found -> found.stream()
-                        .max(Comparator.comparing(TabletCommands.Found::replica, LEAST_COMPLETE_FIRST))
-                        .map(survivor -> CompletableFuture.completedFuture(fromSurvivor(entry.getTablet(), survivor)))
-                        .orElseGet(() -> fromNothing(entry.getTablet(), acceptEmpty)))
+                        replica -> isOwn.test(replica.getTabletId())
+                                || (replica.getTableId() == table.id()
+                                        && term.directory()
+                                                .tablet(replica.getTabletId())
+                                                .isEmpty()
+                                        && !table.hasAbandoned(replica.getTabletId())))
+                .thenCompose(found -> plan(entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
@@ -139,6 +149,47 @@ final class ForcedRecovery {
                 })
                 // The survivor may know of a child, whose reports were passed over while its parent had the keys.
                 .whenComplete((_, _) -> tablets.askForFullReports());
+    }
+
+    /** What is left of the tablets that it has absorbed stands in for any keys that its own survivor lacks. */
+    private CompletableFuture<ControlCommand.ForceTablet.Builder> plan(
+            TabletDescriptor tablet, LongPredicate isOwn, List<TabletCommands.Found> found, boolean acceptEmpty) {
+        List<TabletCommands.Found> bestFirst = found.stream()
+                .sorted(Comparator.comparing(TabletCommands.Found::replica, LEAST_COMPLETE_FIRST.reversed()))
+                .toList();
+        Set<Long> seenIds = new HashSet<>();
+        List<TabletCommands.Found> absorbed = bestFirst.stream()
+                .filter(each -> TableTablets.hasAbsorbed(tablet, each.tablet())
+                        && childInService(each).isEmpty())
+                .filter(each -> !isOwn.test(each.tablet().getTabletId())
+                        && seenIds.add(each.tablet().getTabletId()))
+                .toList();
+        return Stream.concat(
+                        bestFirst.stream()
+                                .filter(each -> isOwn.test(each.tablet().getTabletId())),
+                        absorbed.stream()
+                                .filter(each ->
+                                        TableTablets.startOf(each.tablet()).equals(TableTablets.startOf(tablet))))
+                .findFirst()
+                .map(survivor -> CompletableFuture.completedFuture(fromSurvivor(tablet, survivor)))
+                .orElseGet(() -> fromNothing(tablet, acceptEmpty))
+                .thenApply(command -> command.addAllAbsorbed(
+                        absorbed.stream().map(ForcedRecovery::survivor).toList()));
+    }
+
+    private static ControlCommand.Survivor survivor(TabletCommands.Found found) {
+        return ControlCommand.Survivor.newBuilder()
+                .setNode(found.node())
+                .setTablet(found.tablet())
+                .setLastTimestamp(found.replica().getLastTimestamp())
+                .build();
+    }
+
+    /** A tablet that has a leader, and was split off keys that the replica still holds. */
+    private Optional<TabletDescriptor> childInService(TabletCommands.Found found) {
+        return term.directory().table(found.tablet().getTableId()).orElseThrow().coveredBy(found.tablet()).stream()
+                .filter(child -> tablets.leader(child).isPresent() && !TableTablets.hasAbsorbed(found.tablet(), child))
+                .findFirst();
     }
 
     private Attempt attempt(long requestId, long tabletId) {
@@ -152,24 +203,28 @@ final class ForcedRecovery {
     }
 
     private ControlCommand.ForceTablet.Builder fromSurvivor(TabletDescriptor tablet, TabletCommands.Found survivor) {
-        TabletDescriptor held = survivor.replica().getTablet();
-        for (TabletDescriptor child :
-                term.directory().table(tablet.getTableId()).orElseThrow().coveredBy(held)) {
-            if (tablets.leader(child).isPresent()) {
-                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                        "the replica on %s predates the split that made tablet %d, which is in service"
-                                .formatted(survivor.node().getName(), child.getTabletId()),
-                        "Bring back a newer replica, or stop that node to start the tablet empty.");
-            }
-        }
-        long lastTimestamp = survivor.replica().getLastTimestamp();
+        childInService(survivor).ifPresent(child -> {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "the replica on %s predates the split that made tablet %d, which is in service"
+                            .formatted(survivor.node().getName(), child.getTabletId()),
+                    "Bring back a newer replica, or stop that node to start the tablet empty.");
+        });
+        boolean lacksKeys = survivor.tablet().getGrownVersion() < tablet.getGrownVersion()
+                && Messages.range(tablet.getKeys())
+                        .endsAfter(Messages.range(survivor.tablet().getKeys()));
         return ControlCommand.ForceTablet.newBuilder()
-                .setSurvivor(ControlCommand.Survivor.newBuilder()
-                        .setNode(survivor.node())
-                        .setTablet(held)
-                        .setLastTimestamp(lastTimestamp))
-                .setNotice("tablet %d continues from the replica on %s; its writes after %s may be lost"
-                        .formatted(tablet.getTabletId(), survivor.node().getName(), Micros.toInstant(lastTimestamp)));
+                .setSurvivor(survivor(survivor))
+                .setNotice("tablet %d continues from the replica on %s; its writes after %s may be lost%s"
+                        .formatted(
+                                tablet.getTabletId(),
+                                survivor.node().getName(),
+                                Micros.toInstant(survivor.replica().getLastTimestamp()),
+                                lacksKeys
+                                        ? "; that replica predates a merge, so the keys from (%s) on continue from what is left of the tablets that had them, which may be older, or else are listed as unavailable"
+                                                .formatted(Key.from(survivor.tablet()
+                                                        .getKeys()
+                                                        .getEnd()))
+                                        : ""));
     }
 
     private CompletableFuture<ControlCommand.ForceTablet.Builder> fromNothing(

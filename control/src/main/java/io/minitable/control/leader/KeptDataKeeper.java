@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -134,6 +135,10 @@ final class KeptDataKeeper {
                 .filter(tablet -> !table.getAbandonedTabletIdsList().contains(tablet.getTabletId()))
                 .sorted(Comparator.comparingLong(TabletDescriptor::getVersion))
                 .forEach(tablet -> byStart.put(Key.from(tablet.getKeys().getStart()), tablet));
+        List<TabletDescriptor> grown = byStart.values().stream()
+                .filter(tablet -> tablet.getGrownVersion() != 0)
+                .toList();
+        byStart.values().removeIf(old -> grown.stream().anyMatch(tablet -> TableTablets.hasAbsorbed(tablet, old)));
         KeyRangeMap<TabletDescriptor> held = new KeyRangeMap<>();
         byStart.values().stream()
                 .filter(tablet -> !tablet.getSealed())

@@ -48,6 +48,7 @@ public final class Leader {
     private final Survey survey;
     private final Rounds rounds;
     private final TabletChanges changes;
+    private final TabletMerges merges;
 
     private final CatalogOperations catalogOperations;
     private final PlacementOperations placementOperations;
@@ -72,15 +73,17 @@ public final class Leader {
         survey = new Survey(term);
 
         changes = new TabletChanges(term, nodes, tablets, commands);
-        PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes);
+        merges = new TabletMerges(term, nodes, tablets, commands, changes);
+        PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes, merges);
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
         catalogOperations = new CatalogOperations(term, nodes, tablets, placement, lifecycle);
-        placementOperations = new PlacementOperations(term, survey, nodes, tablets, changes);
+        placementOperations = new PlacementOperations(term, survey, nodes, tablets, changes, merges);
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
         listings = new Listings(term, survey, nodes, tablets);
         rounds = new Rounds(term, survey, nodes, tablets, lifecycle, placement, listings, kept);
+        tablets.afterRecording(merges::pursueAll);
         rounds.scheduleNext();
         polls = new CatalogPolls(term);
         timer = term.environment().loop().every(TICK, this::tick);
@@ -96,6 +99,7 @@ public final class Leader {
         }
         tablets.record();
         changes.pursueMoves();
+        merges.pursueAll();
         reminders.announceForce();
     }
 
@@ -249,6 +253,7 @@ public final class Leader {
         return switch (request.getOperationCase()) {
             case CHANGE_CATALOG -> catalogOperations.begin(request.getRequestId(), request.getChangeCatalog());
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
+            case MERGE_TABLETS -> Operation.of(() -> merges.merge(request.getMergeTablets()));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));
             case DRAIN_NODE -> placementOperations.drain(request.getDrainNode(), request.getBegun());
             case UNDRAIN_NODE -> placementOperations.undrain(request.getUndrainNode());

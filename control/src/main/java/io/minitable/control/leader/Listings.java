@@ -103,6 +103,8 @@ final class Listings {
             return "starting";
         } else if (tablets.leader(tablet).isEmpty()) {
             return "unavailable";
+        } else if (tablet.getFrozen()) {
+            return "merging";
         } else if (tablets.status(tablet.getTabletId()).move != null || TabletChanges.isHalfMoved(tablet)) {
             return "moving";
         }
@@ -120,6 +122,9 @@ final class Listings {
         full.forEach(troubles::add);
         if (tablets.isBehind(tablet) && !tablets.hasGoneBack(tablet)) {
             troubles.add("its leader has not reported its last split or move");
+        }
+        if (tablet.getFrozen()) {
+            troubles.add("its keys wait for the tablet before it to absorb them");
         }
         if (table.isFollowedByGap(tablet)) {
             troubles.add(

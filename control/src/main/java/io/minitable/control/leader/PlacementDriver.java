@@ -43,6 +43,7 @@ final class PlacementDriver {
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final TabletChanges changes;
+    private final TabletMerges merges;
 
     /** Used on the worker, by one pass at a time. */
     private final Imbalances imbalances;
@@ -50,13 +51,20 @@ final class PlacementDriver {
     private record Plan(List<Move> moves, List<LeaderBalancer.Handover> handovers) {}
 
     PlacementDriver(
-            Term term, Worker planner, Survey survey, NodeTracker nodes, TabletTracker tablets, TabletChanges changes) {
+            Term term,
+            Worker planner,
+            Survey survey,
+            NodeTracker nodes,
+            TabletTracker tablets,
+            TabletChanges changes,
+            TabletMerges merges) {
         this.term = term;
         this.planner = planner;
         this.survey = survey;
         this.nodes = nodes;
         this.tablets = tablets;
         this.changes = changes;
+        this.merges = merges;
         this.imbalances = new Imbalances(term.settings().balancePatience());
     }
 
@@ -83,6 +91,7 @@ final class PlacementDriver {
 
         void visit(TableTablets table, TabletEntry entry) {
             if (informed && !table.isRetired()) {
+                merges.visit(table, entry.getTablet());
                 splitOrSettle(table, entry.getTablet());
                 picture.add(table, entry);
             }
@@ -96,9 +105,9 @@ final class PlacementDriver {
                     status.hotFor(policy, term.nowNanos()),
                     table.tablets().size(),
                     picture.servers.size());
-            if (TabletChanges.isHalfMoved(tablet) && isIdle(tablet)) {
+            if (TabletChanges.isHalfMoved(tablet) && changes.isIdle(tablet)) {
                 changes.settle(tablet);
-            } else if (verdict != SplitPolicy.Verdict.KEEP && splits < MAX_SPLITS_PER_PASS && isIdle(tablet)) {
+            } else if (verdict != SplitPolicy.Verdict.KEEP && splits < MAX_SPLITS_PER_PASS && changes.isIdle(tablet)) {
                 splits += split(tablet, status.report(), verdict) ? 1 : 0;
             }
         }
@@ -180,15 +189,8 @@ final class PlacementDriver {
         return term.directory()
                 .tablet(tabletId)
                 .map(TabletEntry::getTablet)
-                .filter(tablet -> isIdle(tablet)
+                .filter(tablet -> changes.isIdle(tablet)
                         && NodeTracker.ids(tablet.getVotersList()).equals(pictured));
-    }
-
-    private boolean isIdle(TabletDescriptor tablet) {
-        TabletStatus status = tablets.status(tablet.getTabletId());
-        return status.move == null
-                && status.busyUntil.hasPassed(term.nowNanos())
-                && !tablets.isChanging(tablet.getTabletId());
     }
 
     private boolean split(TabletDescriptor tablet, TabletReport report, SplitPolicy.Verdict verdict) {
@@ -196,8 +198,9 @@ final class PlacementDriver {
         ByteString key = bySize ? report.getSizeSplitKey() : report.getLoadSplitKey();
         KeyRange range = Messages.range(tablet.getKeys());
         boolean inside = range.contains(Key.from(key)) && !range.start().equals(Key.from(key));
-        Optional<NodeRef> leader = tablets.leader(tablet).filter(_ -> inside);
-        leader.ifPresent(node -> changes.split(tablet, node, key, bySize ? "size" : "load"));
+        Optional<NodeRef> leader = tablets.leader(tablet).filter(_ -> inside && !tablet.getFrozen());
+        leader.ifPresent(
+                node -> changes.split(tablet, node, key, bySize ? TabletChanges.Cause.SIZE : TabletChanges.Cause.LOAD));
         return leader.isPresent();
     }
 
@@ -222,6 +225,6 @@ final class PlacementDriver {
                 leader,
                 status.report().getBytes(),
                 status.writesPerSecond(nowNanos),
-                leader == Tablet.NO_LEADER || !isIdle(tablet) ? Tablet.Freedom.BUSY : freedom);
+                leader == Tablet.NO_LEADER || !changes.isIdle(tablet) ? Tablet.Freedom.BUSY : freedom);
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.control.leader;
 import io.minitable.control.placement.Move;
 import io.minitable.control.placement.Server;
 import io.minitable.control.state.NodeRegistry;
+import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
@@ -27,33 +28,47 @@ final class PlacementOperations {
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final TabletChanges changes;
+    private final TabletMerges merges;
 
-    PlacementOperations(Term term, Survey survey, NodeTracker nodes, TabletTracker tablets, TabletChanges changes) {
+    PlacementOperations(
+            Term term,
+            Survey survey,
+            NodeTracker nodes,
+            TabletTracker tablets,
+            TabletChanges changes,
+            TabletMerges merges) {
         this.term = term;
         this.survey = survey;
         this.nodes = nodes;
         this.tablets = tablets;
         this.changes = changes;
+        this.merges = merges;
     }
 
-    /** Done once a tablet starts at the key and has a leader. */
+    /** Done once a tablet starts at the key and has a leader, and that boundary is pinned. */
     OperationResponse split(SplitAtKey request) {
         long tableId = term.state().catalog().requireTable(request.getTable()).id();
-        TabletDescriptor tablet = term.directory()
-                .table(tableId)
-                .orElseThrow()
-                .tabletAt(Key.from(request.getKey()))
-                .getTablet();
+        TableTablets table = term.directory().table(tableId).orElseThrow();
+        Key key = Key.from(request.getKey());
+        TabletDescriptor tablet = table.tabletAt(key).getTablet();
+        if (merges.isUnderWay(tablet)) {
+            return Operation.waiting("tablet " + tablet.getTabletId() + " is merging");
+        }
         Optional<NodeRef> leader = tablets.leader(tablet);
         if (leader.isEmpty()) {
             return waitingForLeader(tablet);
         }
-        if (tablet.getKeys().getStart().equals(request.getKey())) {
+        boolean startsThere = tablet.getKeys().getStart().equals(request.getKey());
+        if (startsThere && table.isPinned(key)) {
             return Operation.done();
         }
         TabletStatus status = tablets.status(tablet.getTabletId());
         if (status.nextSplit.tryRenew(term.nowNanos(), TabletCommands.REPEAT_INTERVAL)) {
-            changes.split(tablet, leader.get(), request.getKey(), "operator");
+            if (startsThere) {
+                changes.pinStart(tablet);
+            } else {
+                changes.split(tablet, leader.get(), request.getKey(), TabletChanges.Cause.OPERATOR);
+            }
         }
         return Operation.waiting("tablet " + tablet.getTabletId() + " is splitting");
     }

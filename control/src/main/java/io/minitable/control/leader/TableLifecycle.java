@@ -2,22 +2,26 @@ package io.minitable.control.leader;
 
 import io.minitable.control.placement.Server.Liveness;
 import io.minitable.control.state.TableTablets;
+import io.minitable.core.Key;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.InspectReplicaRequest;
+import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaCondition;
 import io.minitable.protocol.SealTabletRequest;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletReplicaReport;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -161,6 +165,8 @@ final class TableLifecycle {
                                     .setTabletId(replica.getTabletId())
                                     .setOnlyIfEmpty(true)
                                     .build());
+                } else if (table.isPresent() && isUnlisted(table.get(), replica.getTabletId())) {
+                    deleteIfAbsorbed(node, replica);
                 } else if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
                     deletion(node.getId(), replica).ifPresent(request -> delete(node, request));
                 } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
@@ -173,12 +179,71 @@ final class TableLifecycle {
         }
     }
 
+    private boolean isUnlisted(TableTablets table, long tabletId) {
+        return term.directory().tablet(tabletId).isEmpty() && !table.hasAbandoned(tabletId);
+    }
+
+    /** A tablet that the directory lacks may also be a split's child that has not been reported yet. */
+    private void deleteIfAbsorbed(NodeRef node, TabletReplicaReport replica) {
+        long tabletId = replica.getTabletId();
+        boolean isStuck = replica.getCondition() != ReplicaCondition.REPLICA_HEALTHY;
+        InspectReplicaRequest inspection =
+                InspectReplicaRequest.newBuilder().setTabletId(tabletId).build();
+        commands.ask(node, TabletAdminMethods.INSPECT, inspection)
+                .thenAccept(answer -> answer.filter(InspectReplicaResponse::getHasData)
+                        .ifPresent(held -> ownerOf(held.getTablet())
+                                .filter(owner -> isMember(owner, node.getId()) || hasReachedAllVoters(owner))
+                                .filter(owner -> isStuck
+                                        || owner.getVersion() > held.getTablet().getVersion())
+                                .ifPresent(owner -> deleteOnceShown(
+                                        node,
+                                        DeleteReplicaRequest.newBuilder()
+                                                .setTabletId(tabletId)
+                                                .setCurrent(owner)
+                                                .setAbsorbed(true)
+                                                .build(),
+                                        shown -> outlives(shown, held)))));
+    }
+
+    /** The listed tablet that has the first key of an unlisted one. */
+    private Optional<TabletDescriptor> ownerOf(TabletDescriptor held) {
+        Key start = TableTablets.startOf(held);
+        return term.directory()
+                .table(held.getTableId())
+                .filter(table -> isUnlisted(table, held.getTabletId()))
+                .map(table -> table.tabletAt(start).getTablet())
+                .filter(owner -> Messages.range(owner.getKeys()).contains(start));
+    }
+
+    /**
+     * Whether one replica has the other's first key at a later version or time. The other has then been absorbed, or is the
+     * child of a split in a history that is lost, and its server keeps its rows.
+     */
+    private static boolean outlives(InspectReplicaResponse one, InspectReplicaResponse other) {
+        return Messages.range(one.getTablet().getKeys()).contains(TableTablets.startOf(other.getTablet()))
+                && (one.getTablet().getVersion() > other.getTablet().getVersion()
+                        || one.getLastTimestamp() > other.getLastTimestamp());
+    }
+
+    /** Until then a force may find only a replica from before the merge, and need the absorbed one. */
+    private boolean hasReachedAllVoters(TabletDescriptor tablet) {
+        return tablet.getVotersList().stream()
+                .allMatch(voter -> nodes.liveness(voter.getId()) == Liveness.GONE
+                        || tablets.replica(voter.getId(), tablet.getTabletId())
+                                .filter(replica -> replica.getVersion() >= tablet.getGrownVersion())
+                                .isPresent());
+    }
+
     /** A former member has the last copy if the tablet has gone back in time, so a present one has to show its own first. */
     private void delete(NodeRef node, DeleteReplicaRequest request) {
         if (request.getTableDropped()) {
             commands.send(node, TabletAdminMethods.DELETE_REPLICA, request);
-            return;
+        } else {
+            deleteOnceShown(node, request, _ -> true);
         }
+    }
+
+    private void deleteOnceShown(NodeRef node, DeleteReplicaRequest request, Predicate<InspectReplicaResponse> proof) {
         TabletDescriptor current = request.getCurrent();
         InspectReplicaRequest inspection = InspectReplicaRequest.newBuilder()
                 .setTabletId(current.getTabletId())
@@ -190,14 +255,13 @@ final class TableLifecycle {
                         .isPresent())
                 .findFirst()
                 .ifPresent(voter -> commands.ask(voter, TabletAdminMethods.INSPECT, inspection)
-                        .thenAccept(answer -> answer.filter(
-                                        held -> held.getTablet().getVersion() >= current.getVersion())
+                        .thenAccept(answer -> answer.filter(held ->
+                                        held.getTablet().getVersion() >= current.getVersion() && proof.test(held))
                                 .ifPresent(_ -> commands.send(node, TabletAdminMethods.DELETE_REPLICA, request))));
     }
 
     /**
-     * Rests only on facts that stay true, so that even a deposed leader deletes nothing in use. An unknown tablet of a
-     * living table is left alone: it is a split's child that has not been reported yet.
+     * Rests only on facts that stay true, so that even a deposed leader deletes nothing in use.
      */
     private Optional<DeleteReplicaRequest> deletion(long nodeId, TabletReplicaReport replica) {
         long tabletId = replica.getTabletId();

@@ -29,6 +29,7 @@ final class TabletChanges {
     private static final Logger LOG = LoggerFactory.getLogger(TabletChanges.class);
     private static final Duration REST_AFTER_MOVE = Duration.ofSeconds(10);
     private static final Duration REST_AFTER_OPERATOR = Duration.ofMinutes(10);
+    private static final Duration REST_AFTER_LOAD = Duration.ofMinutes(10);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
 
     private final Term term;
@@ -138,9 +139,44 @@ final class TabletChanges {
         }
     }
 
-    void split(TabletDescriptor tablet, NodeRef leader, ByteString key, String reason) {
-        long tabletId = tablet.getTabletId();
+    /** Why a tablet splits. */
+    enum Cause {
+        SIZE,
+        LOAD,
+        OPERATOR,
+        /** So that its first keys fit in one entry of its left neighbour's log. */
+        MERGE
+    }
+
+    /** Whether nothing is under way with it. */
+    boolean isIdle(TabletDescriptor tablet) {
+        TabletStatus status = tablets.status(tablet.getTabletId());
+        return status.move == null
+                && status.busyUntil.hasPassed(term.nowNanos())
+                && !tablets.isChanging(tablet.getTabletId());
+    }
+
+    void markBusy(long tabletId) {
         tablets.status(tabletId).busyUntil.set(term.nowNanos(), SETTLING_TIME);
+    }
+
+    /** Keeps the tablet from merging into its left neighbour by itself. */
+    void pinStart(TabletDescriptor tablet) {
+        var _ = term.log()
+                .propose(ControlCommand.newBuilder()
+                        .setPlanSplit(ControlCommand.PlanSplit.newBuilder()
+                                .setTabletId(tablet.getTabletId())
+                                .setKey(tablet.getKeys().getStart())
+                                .setPinned(true)));
+    }
+
+    void split(TabletDescriptor tablet, NodeRef leader, ByteString key, Cause cause) {
+        String reason = cause.name().toLowerCase(Locale.ROOT);
+        if (cause == Cause.LOAD) {
+            tablets.status(tablet.getTabletId()).apartUntil.set(term.nowNanos(), REST_AFTER_LOAD);
+        }
+        long tabletId = tablet.getTabletId();
+        markBusy(tabletId);
         LOG.info("Splitting tablet {}: {}", tabletId, reason);
         count("split_" + reason);
         term.log()
@@ -148,6 +184,7 @@ final class TabletChanges {
                         .setPlanSplit(ControlCommand.PlanSplit.newBuilder()
                                 .setTabletId(tabletId)
                                 .setKey(key)
+                                .setPinned(cause == Cause.OPERATOR)
                                 .setFirstNewId(nodes.firstNewId(tablet.getVotersList()))))
                 .thenCompose(planned -> commands.send(
                         leader,
@@ -155,6 +192,7 @@ final class TabletChanges {
                         SplitTabletRequest.newBuilder()
                                 .setTabletId(tabletId)
                                 .setChildId(planned.getId())
+                                .setVersion(tablet.getVersion())
                                 .setKey(key)
                                 .build()))
                 .thenAccept(parent -> parent.ifPresent(tablets::learn));
@@ -163,7 +201,7 @@ final class TabletChanges {
     /** Asks the successor first. One that has just died or just come back counts as up, and seems short of leaders. */
     void handOver(TabletDescriptor tablet, NodeRef leader, NodeRef successor) {
         long tabletId = tablet.getTabletId();
-        tablets.status(tabletId).busyUntil.set(term.nowNanos(), SETTLING_TIME);
+        markBusy(tabletId);
         commands.ask(
                         successor,
                         TabletAdminMethods.INSPECT,
@@ -183,9 +221,9 @@ final class TabletChanges {
                 });
     }
 
-    private void count(String kind) {
+    void count(String kind) {
         Counter.builder("minitable.control.decisions")
-                .description("Splits, moves and handovers of leadership begun, by reason")
+                .description("Splits, merges, moves and handovers of leadership begun, by reason")
                 .tag("kind", kind)
                 .register(term.environment().meters())
                 .increment();

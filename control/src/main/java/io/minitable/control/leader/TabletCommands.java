@@ -33,7 +33,11 @@ final class TabletCommands {
     private final Term term;
 
     /** A replica that has data, as its node described it just now. */
-    record Found(NodeRef node, InspectReplicaResponse replica) {}
+    record Found(NodeRef node, InspectReplicaResponse replica) {
+        TabletDescriptor tablet() {
+            return replica.getTablet();
+        }
+    }
 
     TabletCommands(Term term) {
         this.term = term;

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.placement.MergePolicy;
 import io.minitable.control.placement.Move;
 import io.minitable.control.placement.SplitPolicy;
 import io.minitable.control.placement.Tablet;
@@ -19,7 +20,15 @@ final class TabletStatus {
     /** Paces an operator's split, which may overlap a move. */
     final Deadline nextSplit = new Deadline();
 
-    /** Until then a split or a handover is taking effect. */
+    /** Paces the steps of its merge into its left neighbour. */
+    final Deadline nextFreeze = new Deadline();
+
+    final Deadline nextAbsorb = new Deadline();
+
+    /** Until then it absorbs no neighbour by itself, since its load may come back. */
+    final Deadline apartUntil = new Deadline();
+
+    /** Until then a split, a merge or a handover is taking effect. */
     final Deadline busyUntil = new Deadline();
 
     /** Until then it is not moved for balance. */
@@ -35,6 +44,7 @@ final class TabletStatus {
     private long reportedNanos;
     private long measuredSinceNanos;
     private OptionalLong hotSinceNanos = OptionalLong.empty();
+    private OptionalLong slightSinceNanos = OptionalLong.empty();
     private OptionalLong behindSinceNanos = OptionalLong.empty();
 
     /**
@@ -54,6 +64,7 @@ final class TabletStatus {
             smoothedWritesPerSecond = newer.getWritesPerSecond();
             measuredSinceNanos = nowNanos;
             nextSplit.clear();
+            nextFreeze.clear();
             hotSinceNanos = OptionalLong.empty();
         }
         reportedNanos = nowNanos;
@@ -98,6 +109,17 @@ final class TabletStatus {
     Duration behindFor(boolean isBehind, long nowNanos) {
         behindSinceNanos = isBehind ? OptionalLong.of(behindSinceNanos.orElse(nowNanos)) : OptionalLong.empty();
         return Duration.ofNanos(nowNanos - behindSinceNanos.orElse(nowNanos));
+    }
+
+    /** Whether it has been small and cool for long enough, whenever this was asked. A merge does not start that time again. */
+    boolean staysSlight(MergePolicy policy, long nowNanos) {
+        if (!report.getMeasured()) {
+            return false;
+        }
+        slightSinceNanos = policy.isSlight(report.getBytes(), writesPerSecond(nowNanos))
+                ? OptionalLong.of(slightSinceNanos.orElse(nowNanos))
+                : OptionalLong.empty();
+        return nowNanos - slightSinceNanos.orElse(nowNanos) > policy.patience().toNanos();
     }
 
     /** For how long it has been hot whenever this was asked. */

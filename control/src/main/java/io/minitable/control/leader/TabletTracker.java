@@ -34,6 +34,7 @@ final class TabletTracker {
     private final Map<Long, Inventory> inventories = new LinkedHashMap<>();
     private final Map<Long, TabletDescriptor> unrecorded = new LinkedHashMap<>();
     private final Set<Long> owingFullReports = new HashSet<>();
+    private Runnable recordingListener = () -> {};
     private boolean recording;
 
     /** The replicas on one server. */
@@ -109,6 +110,11 @@ final class TabletTracker {
         }
     }
 
+    /** The listener runs whenever the directory has taken new descriptors. */
+    void afterRecording(Runnable listener) {
+        recordingListener = listener;
+    }
+
     /** One command is in flight at a time, and the next takes all that has gathered meanwhile. */
     void record() {
         if (recording || unrecorded.isEmpty()) {
@@ -126,6 +132,7 @@ final class TabletTracker {
                     if (failure == null) {
                         batch.forEach(tablet -> unrecorded.remove(tablet.getTabletId(), tablet));
                         record();
+                        recordingListener.run();
                     }
                 });
     }

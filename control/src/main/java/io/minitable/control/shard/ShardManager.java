@@ -3,12 +3,15 @@ package io.minitable.control.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.keeper.WatermarkKeeper;
+import io.minitable.control.leader.ControlSettings;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.ReplaceShards;
@@ -42,6 +45,7 @@ public final class ShardManager implements ControlPlugin {
     private final Loop loop;
     private final long retentionMicros;
     private final int maxShardRows;
+    private final SmallShards small;
     private final boolean balancing;
     private boolean leading;
     private long ledSinceNanos;
@@ -53,8 +57,13 @@ public final class ShardManager implements ControlPlugin {
         this.loop = context.environment().loop();
         this.retentionMicros = Retention.micros(context.environment().settings());
         this.maxShardRows = context.environment().settings().count("controller.shard_rows", 20_000_000);
+        this.small = new SmallShards(
+                keeper.reports(),
+                maxShardRows,
+                ControlSettings.mergePatience(context.environment().settings()));
         this.balancing = context.environment().settings().flag("controller.balance", true);
         context.serve(ShardMethods.SPLIT, request -> context.confirmLeadership().thenCompose(_ -> split(request)));
+        context.serve(ShardMethods.MERGE, request -> context.confirmLeadership().thenCompose(_ -> merge(request)));
         loop.every(INTERVAL, this::round);
     }
 
@@ -98,6 +107,7 @@ public final class ShardManager implements ControlPlugin {
         }
         SampleServers servers = servers();
         List<TableDescriptor> tables = context.catalog().state().getTablesList();
+        small.observe(tables, loop.nanoTime());
         boolean mayBalance = balancing
                 && tables.stream()
                         .flatMap(table -> table.getShardsList().stream())
@@ -108,6 +118,7 @@ public final class ShardManager implements ControlPlugin {
             Optional<List<ShardDescriptor>> next = Optional.of(planner.maintain(shards))
                     .filter(maintained -> !maintained.equals(shards))
                     .or(() -> splitLargest(table, planner))
+                    .or(() -> small.run(shards, loop.nanoTime()).map(run -> planner.merge(shards, run)))
                     .or(() -> mayBalance && table.getBandsCount() > 0 ? balance(shards, planner) : Optional.empty());
             if (next.isPresent()) {
                 proposing = true;
@@ -126,23 +137,20 @@ public final class ShardManager implements ControlPlugin {
     /** Splits where two tablets meet, so that each still feeds one shard. They are about equal in size. */
     private Optional<List<ShardDescriptor>> splitLargest(TableDescriptor table, ShardPlanner planner) {
         for (ShardDescriptor shard : table.getShardsList()) {
-            if (canSplit(shard, table) && keeper.reports().rows(shard) > maxShardRows) {
+            if (ShardPlanner.isAtRest(shard, table.getShardsList())
+                    && keeper.reports().rows(shard) > maxShardRows) {
                 KeyRange keys = Messages.range(shard.getKeys());
                 List<Key> bounds = context.tablets(table.getId()).stream()
                         .map(tablet -> Key.from(tablet.getKeys().getStart()))
                         .filter(start -> keys.contains(start) && !start.equals(keys.start()))
                         .toList();
                 if (!bounds.isEmpty()) {
-                    return Optional.of(planner.split(table.getShardsList(), shard, bounds.get(bounds.size() / 2)));
+                    return Optional.of(
+                            planner.split(table.getShardsList(), shard, bounds.get(bounds.size() / 2), false));
                 }
             }
         }
         return Optional.empty();
-    }
-
-    private static boolean canSplit(ShardDescriptor shard, TableDescriptor table) {
-        return !shard.getBuilding()
-                && ShardPlanner.children(shard, table.getShardsList()).isEmpty();
     }
 
     private static Optional<List<ShardDescriptor>> balance(List<ShardDescriptor> shards, ShardPlanner planner) {
@@ -161,19 +169,68 @@ public final class ShardManager implements ControlPlugin {
         TableDescriptor table =
                 context.catalog().requireTable(request.getTable()).descriptor();
         Key key = Key.from(request.getKey());
-        ShardDescriptor shard = table.getShardsList().stream()
-                .filter(candidate -> !candidate.getBuilding()
-                        && Messages.range(candidate.getKeys()).contains(key))
-                .findFirst()
-                .orElseThrow();
-        if (shard.getKeys().getStart().equals(request.getKey())) {
-            return CompletableFuture.completedFuture(
-                    OperationResponse.newBuilder().setDone(true).build());
+        List<ShardDescriptor> shards = table.getShardsList();
+        ShardDescriptor shard = ShardPlanner.servingAt(shards, key);
+        boolean startsThere = shard.getKeys().getStart().equals(request.getKey());
+        boolean isMerging = shards.stream()
+                .anyMatch(other -> other.getBuilding()
+                        && Messages.range(other.getKeys()).contains(key)
+                        && !other.getKeys().getStart().equals(request.getKey()));
+        if (startsThere && shard.getPinned() && !isMerging) {
+            return done();
         }
-        CompletableFuture<Void> begun = canSplit(shard, table)
-                ? replace(table, planner(table, servers()).split(table.getShardsList(), shard, key))
-                        .thenRun(this::round)
-                : Futures.done();
+        if (!ShardPlanner.isAtRest(shard, shards)) {
+            return waiting(Futures.done());
+        }
+        List<ShardDescriptor> next = startsThere
+                ? shards.stream()
+                        .map(each -> each.equals(shard)
+                                ? each.toBuilder().setPinned(true).build()
+                                : each)
+                        .toList()
+                : planner(table, servers()).split(shards, shard, key, true);
+        return waiting(replace(table, next).thenRun(this::round));
+    }
+
+    private CompletableFuture<OperationResponse> merge(MergeKeys request) {
+        KeyRange keys = Messages.range(request.getKeys());
+        if (keys.start().isEmpty()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "the key is in the table's first shard, so there is none before it to merge into",
+                    "Pass a key of the next shard. minitable.shards shows where each starts.");
+        }
+        TableDescriptor table = context.catalog()
+                .table(request.getTableId())
+                .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"))
+                .descriptor();
+        List<ShardDescriptor> shards = table.getShardsList();
+        List<ShardDescriptor> run = shards.stream()
+                .filter(shard -> !shard.getBuilding())
+                .filter(shard -> Messages.range(shard.getKeys()).overlaps(keys)
+                        || shard.getKeys().getEnd().equals(request.getKeys().getStart()))
+                .toList();
+        if (run.size() == 1) {
+            return done();
+        }
+        if (!run.stream().allMatch(shard -> ShardPlanner.isAtRest(shard, shards))) {
+            return waiting(Futures.done());
+        }
+        long rows = run.stream().mapToLong(keeper.reports()::rows).sum();
+        if (rows > maxShardRows) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "the merged shard would have " + rows + " rows, and split again",
+                    "Raise controller.shard_rows first.");
+        }
+        return waiting(
+                replace(table, planner(table, servers()).merge(shards, run)).thenRun(this::round));
+    }
+
+    private static CompletableFuture<OperationResponse> done() {
+        return CompletableFuture.completedFuture(
+                OperationResponse.newBuilder().setDone(true).build());
+    }
+
+    private CompletableFuture<OperationResponse> waiting(CompletableFuture<Void> begun) {
         return begun.thenCompose(_ -> loop.after(INTERVAL.dividedBy(4)))
                 .thenApply(_ -> OperationResponse.newBuilder()
                         .setDetail("the new shards are being filled, and must cover the retention")

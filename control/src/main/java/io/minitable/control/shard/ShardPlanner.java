@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Works out the next state of one table's shards. */
-final class ShardPlanner {
+public final class ShardPlanner {
     static final int REPLICAS = 2;
 
     private final SampleServers servers;
@@ -23,45 +23,80 @@ final class ShardPlanner {
         this.handover = handover;
     }
 
-    /** Ends the splits that are ready, and takes every shard a step towards two healthy replicas. */
+    /** Ends the splits and merges that are ready, and takes every shard a step towards two healthy replicas. */
     List<ShardDescriptor> maintain(List<ShardDescriptor> shards) {
-        List<ShardDescriptor> next = new ArrayList<>();
         List<ShardDescriptor> repaired = shards.stream().map(this::repair).toList();
+        List<ShardDescriptor> next = new ArrayList<>();
         for (ShardDescriptor shard : repaired) {
-            if (shard.getBuilding()) {
-                continue;
-            }
-            List<ShardDescriptor> children = children(shard, repaired);
-            if (!children.isEmpty() && children.stream().allMatch(child -> isReady(child, shard))) {
-                children.forEach(
-                        child -> next.add(child.toBuilder().setBuilding(false).build()));
-            } else {
+            if (!hasEnded(shard, repaired)) {
                 next.add(shard);
-                next.addAll(children);
+            } else if (shard.getBuilding()) {
+                next.add(shard.toBuilder().setBuilding(false).build());
             }
         }
         return next;
     }
 
-    static List<ShardDescriptor> children(ShardDescriptor parent, List<ShardDescriptor> shards) {
-        KeyRange keys = Messages.range(parent.getKeys());
+    /** Whether the shard is part of a split or a merge whose new shards can all take over. */
+    private boolean hasEnded(ShardDescriptor shard, List<ShardDescriptor> shards) {
+        List<ShardDescriptor> others = counterparts(shard, shards);
+        if (others.isEmpty()) {
+            return false;
+        }
+        List<ShardDescriptor> peers = counterparts(others.getFirst(), shards);
+        List<ShardDescriptor> old = shard.getBuilding() ? others : peers;
+        return (shard.getBuilding() ? peers : others)
+                .stream().allMatch(built -> old.stream().allMatch(serving -> isReady(built, serving)));
+    }
+
+    /** The shards that are being built to replace a serving one, or that one that is being built will replace. */
+    private static List<ShardDescriptor> counterparts(ShardDescriptor shard, List<ShardDescriptor> shards) {
+        KeyRange keys = Messages.range(shard.getKeys());
         return shards.stream()
-                .filter(shard -> shard.getBuilding() && keys.encloses(Messages.range(shard.getKeys())))
+                .filter(other ->
+                        other.getBuilding() != shard.getBuilding() && keys.overlaps(Messages.range(other.getKeys())))
                 .toList();
     }
 
-    /** Adds two children to be built, for a shard that has none and holds the key after its start. */
-    List<ShardDescriptor> split(List<ShardDescriptor> shards, ShardDescriptor parent, Key key) {
+    /** Whether it serves, and is neither splitting nor merging. */
+    static boolean isAtRest(ShardDescriptor shard, List<ShardDescriptor> shards) {
+        return !shard.getBuilding() && counterparts(shard, shards).isEmpty();
+    }
+
+    public static ShardDescriptor servingAt(List<ShardDescriptor> shards, Key key) {
+        return shards.stream()
+                .filter(shard ->
+                        !shard.getBuilding() && Messages.range(shard.getKeys()).contains(key))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Adds two children to be built, for a shard that is at rest and holds the key after its start. */
+    List<ShardDescriptor> split(List<ShardDescriptor> shards, ShardDescriptor parent, Key key, boolean pinned) {
+        List<KeyRange> halves = Messages.range(parent.getKeys()).splitAt(key);
         List<ShardDescriptor> next = new ArrayList<>(shards);
         next.addAll(
                 shards.indexOf(parent) + 1,
-                Messages.range(parent.getKeys()).splitAt(key).stream()
-                        .map(keys -> repair(ShardDescriptor.newBuilder()
-                                .setKeys(Messages.of(keys))
-                                .setBuilding(true)
-                                .build()))
-                        .toList());
+                List.of(toBuild(halves.getFirst(), parent.getPinned()), toBuild(halves.getLast(), pinned)));
         return next;
+    }
+
+    /** Adds one shard to be built, in place of a run of neighbours that are at rest. */
+    List<ShardDescriptor> merge(List<ShardDescriptor> shards, List<ShardDescriptor> run) {
+        KeyRange keys = new KeyRange(
+                Key.from(run.getFirst().getKeys().getStart()),
+                Key.from(run.getLast().getKeys().getEnd()));
+        List<ShardDescriptor> next = new ArrayList<>(shards);
+        next.add(shards.indexOf(run.getLast()) + 1, toBuild(keys, run.getFirst().getPinned()));
+        return next;
+    }
+
+    private ShardDescriptor toBuild(KeyRange keys, boolean pinned) {
+        return repair(ShardDescriptor.newBuilder()
+                .setKeys(Messages.of(keys))
+                .setBuilding(true)
+                .setPinned(pinned)
+                .build());
     }
 
     /** Starts a move that evens the load or parts two replicas on one host, by adding the new replica. */

@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
@@ -76,16 +77,22 @@ final class CatalogChanges {
                 .setName(request.getName())
                 .setRestoringAs(request.getRestoringAs())
                 .setSchema(request.getSchema());
+        // A restore's boundaries are those that the table had come to have.
+        boolean chosen = request.getRestoringAs().isEmpty();
         List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());
         for (int shard = 0; shard < shardRanges.size(); shard++) {
             table.addShardsBuilder()
                     .setId(store.nextId())
                     .setKeys(shardRanges.get(shard))
+                    .setPinned(chosen && shard > 0)
                     .addAllReplicas(placement.getShards(shard).getNodesList());
         }
         store.requireRoomFor(table.build());
 
         TableTablets tablets = directory.add(table.getId(), table.getName(), 0);
+        if (chosen) {
+            request.getTabletSplitKeysList().forEach(key -> tablets.pinned.add(Key.from(key)));
+        }
         List<KeySpan> tabletRanges = SplitKeys.ranges(request.getTabletSplitKeysList());
         for (int tablet = 0; tablet < tabletRanges.size(); tablet++) {
             List<NodeRef> voters = placement.getTablets(tablet).getNodesList();
@@ -108,6 +115,7 @@ final class CatalogChanges {
                 old.toBuilder().setId(store.nextId()).clearAbandonedTabletIds().build(), store::nextId);
         TableTablets oldTablets = directory.table(old.getId()).orElseThrow();
         TableTablets tablets = directory.add(table.getId(), table.getName(), old.getId());
+        tablets.pinned.addAll(oldTablets.pinned);
         for (TabletEntry oldTablet : oldTablets.tablets()) {
             TabletDescriptor tablet = oldTablet.getTablet();
             directory.addUnstarted(tablets, store.nextId(), oldTablets.rangeOf(tablet), tablet.getVotersList(), 1);

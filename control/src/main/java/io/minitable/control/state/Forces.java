@@ -1,10 +1,14 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.Messages;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,12 +33,46 @@ final class Forces {
         long holderId = command.hasReclaimed() ? lost.getTabletId() : store.nextId();
         switch (command.getSourceCase()) {
             case RECLAIMED -> directory.reclaim(command.getReclaimed());
-            case SURVIVOR -> directory.succeed(entry, command.getSurvivor(), holderId);
-            case EMPTY_ON, SOURCE_NOT_SET ->
+            case SURVIVOR -> {
+                directory.succeed(entry, command.getSurvivor(), holderId);
+                undoMerges(lost, command);
+            }
+            case EMPTY_ON, SOURCE_NOT_SET -> {
+                TableTablets table = directory.table(lost.getTableId()).orElseThrow();
+                command.getAbsorbedList()
+                        .forEach(left ->
+                                table.abandoned.putIfAbsent(left.getTablet().getTabletId(), 0L));
                 directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
+            }
         }
         rebuilt.ifPresent(this::publish);
         return holderId;
+    }
+
+    /**
+     * A survivor from before a merge lacks the absorbed keys. They go on from what is left of the tablets that had them, and any
+     * others are listed as lost.
+     */
+    private void undoMerges(TabletDescriptor lost, ControlCommand.ForceTablet command) {
+        TabletDescriptor held = command.getSurvivor().getTablet();
+        if (held.getGrownVersion() >= lost.getGrownVersion()) {
+            return;
+        }
+        TableTablets table = directory.table(lost.getTableId()).orElseThrow();
+        List<TabletDescriptor> successors = new ArrayList<>(List.of(held));
+        for (ControlCommand.Survivor absorbed : command.getAbsorbedList()) {
+            KeyRange keys = Messages.range(absorbed.getTablet().getKeys());
+            if (successors.stream()
+                    .noneMatch(other -> Messages.range(other.getKeys()).overlaps(keys))) {
+                directory.succeed(directory.addLost(lost, keys.start(), store.nextId()), absorbed, store.nextId());
+                successors.add(absorbed.getTablet());
+            }
+        }
+        successors.stream()
+                .filter(table::isFollowedByGap)
+                .map(successor -> Key.from(successor.getKeys().getEnd()))
+                .filter(Messages.range(lost.getKeys())::contains)
+                .forEach(start -> directory.addLost(lost, start, store.nextId()));
     }
 
     /** Gives up tablets that a forgotten history made, or gave up. */

@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The tablets of one table generation, by start key. Each record is as new as its own last report, so for a moment
@@ -25,6 +28,9 @@ public final class TableTablets {
     final NavigableMap<Key, TabletEntry> byStart = new TreeMap<>();
     /** The abandoned tablets' ids, each with the time up to which its writes live on, or 0. */
     final Map<Long, Long> abandoned = new LinkedHashMap<>();
+
+    /** The boundaries that an operator chose. */
+    final SortedSet<Key> pinned = new TreeSet<>();
 
     private final long id;
     String name;
@@ -92,13 +98,33 @@ public final class TableTablets {
         return Objects.requireNonNull(byStart.floorEntry(key)).getValue();
     }
 
+    /** The tablet whose keys end where this one's start, if the directory knows it. */
+    public Optional<TabletDescriptor> leftOf(TabletDescriptor tablet) {
+        return Optional.ofNullable(byStart.lowerEntry(startOf(tablet)))
+                .map(Map.Entry::getValue)
+                .filter(TabletEntry::getStarted)
+                .map(TabletEntry::getTablet)
+                .filter(left -> left.getKeys().getEnd().equals(tablet.getKeys().getStart()));
+    }
+
+    public boolean isPinned(Key boundary) {
+        return pinned.contains(boundary);
+    }
+
+    /** Whether one tablet, or an ancestor of it, has absorbed the other. */
+    public static boolean hasAbsorbed(TabletDescriptor tablet, TabletDescriptor other) {
+        return other.getTabletId() != tablet.getTabletId()
+                && other.getVersion() < tablet.getGrownVersion()
+                && Messages.range(tablet.getKeys()).contains(startOf(other));
+    }
+
     /** In key order, from the tablet that holds the key. */
     public Collection<TabletEntry> tabletsFrom(Key key) {
         return Collections.unmodifiableCollection(byStart.tailMap(Objects.requireNonNull(byStart.floorKey(key)), true)
                 .values());
     }
 
-    /** The other tablets that start inside this descriptor's range: children that it does not know of. */
+    /** The other tablets that start inside this descriptor's range: children that it does not know of, or absorbed ones. */
     public List<TabletDescriptor> coveredBy(TabletDescriptor tablet) {
         KeyRange range = Messages.range(tablet.getKeys());
         return byStart.tailMap(range.start(), false).values().stream()
@@ -121,7 +147,7 @@ public final class TableTablets {
                                 && entry.getTablet().getKeys().equals(rangeOf(entry.getTablet()))));
     }
 
-    static Key startOf(TabletDescriptor tablet) {
+    public static Key startOf(TabletDescriptor tablet) {
         return Key.from(tablet.getKeys().getStart());
     }
 
@@ -133,6 +159,7 @@ public final class TableTablets {
                 .setPredecessorId(predecessorId)
                 .addAllTablets(byStart.values())
                 .addAllAbandonedTabletIds(abandoned.keySet())
+                .addAllPinnedKeys(pinned.stream().map(Key::toByteString).toList())
                 .addAllInheritedUntil(abandoned.values())
                 .build();
     }

@@ -81,6 +81,7 @@ public final class TabletDirectory {
         Key start = TableTablets.startOf(child);
         TabletDescriptor owner = table.tabletAt(start).getTablet();
         return !table.hasAbandoned(owner.getTabletId())
+                && !TableTablets.hasAbsorbed(child, owner)
                 && (TableTablets.startOf(owner).equals(start)
                         || (Messages.range(owner.getKeys()).contains(start)
                                 && owner.getVersion() > child.getVersion()));
@@ -101,7 +102,14 @@ public final class TabletDirectory {
             if (isNews(reported)) {
                 TabletEntry before = byId.getOrDefault(reported.getTabletId(), TabletEntry.getDefaultInstance());
                 dropAbandonedWithin(reported);
-                put(before.toBuilder().setTablet(reported).setStarted(true).clearPredecessorId());
+                dropAbsorbedBy(reported);
+                TabletEntry.Builder after =
+                        before.toBuilder().setTablet(reported).setStarted(true).clearPredecessorId();
+                // A plan from before a merge would revive the id of the tablet that was absorbed.
+                put(
+                        reported.getGrownVersion() == before.getTablet().getGrownVersion()
+                                ? after
+                                : after.clearPlannedSplits());
                 recordChild(before, reported);
             }
         }
@@ -118,28 +126,52 @@ public final class TabletDirectory {
                 .forEach(old -> remove(table, old));
     }
 
+    private void dropAbsorbedBy(TabletDescriptor reported) {
+        TableTablets table = table(reported.getTableId()).orElseThrow();
+        Stream<TabletDescriptor> sameStart =
+                Optional.ofNullable(table.byStart.get(TableTablets.startOf(reported))).stream()
+                        .map(TabletEntry::getTablet);
+        Stream.concat(sameStart, table.coveredBy(reported).stream())
+                .filter(old -> TableTablets.hasAbsorbed(reported, old))
+                .forEach(old -> {
+                    remove(table, old);
+                    table.pinned.remove(TableTablets.startOf(old));
+                });
+    }
+
     /** Closes the gap that a split leaves until the child has a leader to report it, which may be never. */
     private void recordChild(TabletEntry before, TabletDescriptor parent) {
+        TableTablets table = table(parent.getTableId()).orElseThrow();
         ByteString end = parent.getKeys().getEnd();
         TabletDescriptor whole = before.getTablet();
-        plannedChildId(before, end, id -> parent.getLastChildId() == 0 || id == parent.getLastChildId())
-                .filter(childId -> !whole.getKeys().getEnd().equals(end) && !byId.containsKey(childId))
-                .ifPresent(childId ->
-                        // The parent's index means nothing in the child's log, and its members are only a guess: 0
-                        // evicts no replica.
-                        put(TabletEntry.newBuilder()
-                                .setStarted(true)
-                                .setTablet(whole.toBuilder()
-                                        .setTabletId(childId)
-                                        .clearMembersIndex()
-                                        .clearLastChildId()
-                                        .setKeys(whole.getKeys().toBuilder().setStart(end)))));
+        if (!before.hasTablet() || whole.getKeys().getEnd().equals(end) || table.byStart.containsKey(Key.from(end))) {
+            return;
+        }
+        // The parent's index means nothing in the child's log, and its members are only a guess: 0 evicts no replica.
+        TabletDescriptor child = whole.toBuilder()
+                .clearMembersIndex()
+                .clearLastChildId()
+                .setKeys(KeySpan.newBuilder().setStart(end))
+                .build();
+        Optional.of(parent.getLastChildId())
+                .filter(childId -> childId != 0)
+                .or(() -> plannedChildId(before, end, _ -> parent.getGrownVersion() == whole.getGrownVersion()))
+                .filter(childId -> !byId.containsKey(childId) && !table.hasAbandoned(childId))
+                .ifPresent(childId -> put(TabletEntry.newBuilder()
+                        .setStarted(true)
+                        .setTablet(child.toBuilder().setTabletId(childId).setKeys(table.rangeOf(child)))));
     }
 
     /** Returns the child's id. Earlier plans for the key are kept, because a command that was given up may yet arrive. */
     long planSplit(ControlCommand.PlanSplit plan, LongSupplier ids) {
         TabletEntry entry = requireTablet(plan.getTabletId());
         ByteString key = plan.getKey();
+        if (plan.getPinned()) {
+            table(entry.getTablet().getTableId()).orElseThrow().pinned.add(Key.from(key));
+        }
+        if (key.equals(entry.getTablet().getKeys().getStart())) {
+            return plan.getTabletId();
+        }
         return plannedChildId(entry, key, id -> id >= plan.getFirstNewId()).orElseGet(() -> {
             long childId = ids.getAsLong();
             KeyRange range = Messages.range(entry.getTablet().getKeys());
@@ -200,13 +232,16 @@ public final class TabletDirectory {
     void succeed(TabletEntry lost, ControlCommand.Survivor survivor, long newId) {
         TableTablets table = table(lost.getTablet().getTableId()).orElseThrow();
         TabletDescriptor held = survivor.getTablet();
-        // It may be ahead of the directory, by a split.
-        recordChild(lost, held);
+        if (held.getGrownVersion() >= lost.getTablet().getGrownVersion()) {
+            // It may be ahead of the directory, by a split or a merge.
+            recordChild(lost, held);
+        }
         long version = Math.max(held.getVersion(), lost.getTablet().getVersion());
         for (TabletDescriptor child : table.coveredBy(held)) {
             version = Math.max(version, child.getVersion());
             abandon(table, child, child.getKeys(), survivor.getLastTimestamp());
         }
+        table.abandoned.putIfAbsent(held.getTabletId(), survivor.getLastTimestamp());
         abandon(table, lost.getTablet(), held.getKeys(), survivor.getLastTimestamp());
         put(TabletEntry.newBuilder()
                 .setPredecessorId(held.getTabletId())
@@ -215,7 +250,22 @@ public final class TabletDirectory {
                         .setTableId(table.id())
                         .setKeys(held.getKeys())
                         .addVoters(survivor.getNode())
+                        .setFrozen(lost.getTablet().getFrozen())
+                        .setGrownVersion(held.getGrownVersion())
                         .setVersion(version + FORCED_VERSION_STEP)));
+    }
+
+    /** Lists the keys from here to the next tablet as one that has no replica, and so has to be forced. */
+    TabletEntry addLost(TabletDescriptor formerOwner, Key start, long newId) {
+        TabletDescriptor.Builder tablet = formerOwner.toBuilder()
+                .setTabletId(newId)
+                .clearMembersIndex()
+                .clearLastChildId()
+                .clearFrozen()
+                .setKeys(KeySpan.newBuilder().setStart(start.toByteString()));
+        tablet.setKeys(table(formerOwner.getTableId()).orElseThrow().rangeOf(tablet.build()));
+        put(TabletEntry.newBuilder().setStarted(true).setTablet(tablet));
+        return requireTablet(newId);
     }
 
     /** As a force did in format 1, where the survivor kept its id. */
@@ -234,6 +284,8 @@ public final class TabletDirectory {
         KeySpan keys = table.rangeOf(lost);
         abandon(table, lost, KeySpan.getDefaultInstance(), 0);
         addUnstarted(table, newId, keys, voters, lost.getVersion() + FORCED_VERSION_STEP);
+        TabletEntry.Builder successor = requireTablet(newId).toBuilder();
+        put(successor.setTablet(successor.getTablet().toBuilder().setFrozen(lost.getFrozen())));
         forgetSealedTables();
     }
 
@@ -287,6 +339,7 @@ public final class TabletDirectory {
                         placement.getAbandonedTabletIds(i),
                         i < placement.getInheritedUntilCount() ? placement.getInheritedUntil(i) : 0);
             }
+            placement.getPinnedKeysList().forEach(key -> table.pinned.add(Key.from(key)));
             placement.getTabletsList().forEach(entry -> put(entry.toBuilder()));
         }
     }

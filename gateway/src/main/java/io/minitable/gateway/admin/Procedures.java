@@ -62,6 +62,12 @@ public final class Procedures {
                     change(
                             List.of(TABLE, KEY),
                             call -> call.controllers.splitTablet(call.table().name(), call.key()))),
+            entry(
+                    "merge_tablet",
+                    change(
+                            List.of(TABLE, KEY),
+                            call -> call.controllers.mergeTablet(call.table().id(), call.key()))),
+            entry("merge_shard", change(List.of(TABLE, KEY), Procedures::mergeShard)),
             entry("split_shard", change(List.of(TABLE, KEY), Procedures::splitShard)),
             entry(
                     "move_tablet",
@@ -181,6 +187,10 @@ public final class Procedures {
 
     private CompletableFuture<String> splitShard() {
         return context.services().controllers().samples().splitShard(table().name(), key());
+    }
+
+    private CompletableFuture<String> mergeShard() {
+        return context.services().controllers().samples().mergeShard(table(), key());
     }
 
     private CompletableFuture<String> forceTablet() {

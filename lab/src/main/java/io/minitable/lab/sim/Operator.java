@@ -41,9 +41,11 @@ final class Operator {
         var _ = control.listTablets().thenAccept(listed -> tablets = listed);
         Key key = Key.of(random.nextLong(1, Workload.KEYS));
         Rate rate = Rate.parse(RATES.get(random.nextInt(RATES.size())));
-        return switch (random.nextInt(14)) {
+        return switch (random.nextInt(18)) {
             case 0, 1, 2 ->
-                tablets.size() >= MAX_TABLETS ? move() : give("split at " + key, control.splitTablet(TABLE, key));
+                tablets.size() >= MAX_TABLETS
+                        ? merge(key, false)
+                        : give("split at " + key, control.splitTablet(TABLE, key));
             case 3, 4, 5 -> move();
             case 6 -> createSampleWhileCommitsStall(rate);
             case 7, 8 -> give("create sample " + rate, control.createSample(TABLE, rate));
@@ -53,6 +55,8 @@ final class Operator {
                 drain(Faults.any(cluster.nodes(random.nextBoolean() ? NodeRole.TABLET : NodeRole.SAMPLE), random)
                         .name());
             case 12 -> give("audit", cluster.samples().audit(TABLE));
+            case 13, 14, 15 -> merge(key, false);
+            case 16 -> merge(key, true);
             default -> changeScratchTable(rate);
         };
     }
@@ -70,6 +74,17 @@ final class Operator {
                     "the end of a drain",
                     () -> cluster.world().await(control.undrainNode(node).handle((_, failure) -> failure == null)));
         }
+    }
+
+    private String merge(Key key, boolean ofShards) {
+        return cluster.operator()
+                .agent()
+                .catalog()
+                .table(TABLE)
+                .map(table -> ofShards
+                        ? give("merge shard at " + key, cluster.samples().mergeShard(table, key))
+                        : give("merge at " + key, control.mergeTablet(table.id(), key)))
+                .orElse("look for the table");
     }
 
     private String move() {

@@ -267,6 +267,8 @@ public final class Simulation {
         choices.put("controller.balance", List.of("on", "off"));
         choices.put("controller.split_bytes", List.of("1kb", "512mb", "512mb"));
         choices.put("controller.shard_rows", List.of("20", "20000000"));
+        choices.put("controller.merge_patience", List.of("1s", "10s"));
+        choices.put("tablet.merge_bytes", List.of("400", "4mb"));
         choices.put("tablet.tick", List.of("50ms", "50ms", "100ms"));
         Map<String, String> settings = new TreeMap<>();
         choices.forEach((name, values) -> settings.put(name, Faults.any(values, random)));

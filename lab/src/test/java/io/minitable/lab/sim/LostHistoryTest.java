@@ -12,17 +12,20 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.Delivery;
+import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
-import io.minitable.protocol.TabletListing;
+import io.minitable.protocol.SplitTabletRequest;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.KeeperMethods;
+import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.sample.memory.MemoryShardStorage.Aside;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,9 +144,9 @@ class LostHistoryTest {
 
         awaitReport("s1", "s2", "the controllers");
         scene.cluster.await(
-                "the parent's state", () -> tablet(KEY - 1).getDetail().contains("gone back in time"));
-        assertThatThrownBy(() -> force(KEY, true)).hasMessageContaining("before their split");
-        force(KEY - 1, false);
+                "the parent's state", () -> scene.tablet(KEY - 1).getDetail().contains("gone back in time"));
+        assertThatThrownBy(() -> scene.force(KEY, true)).hasMessageContaining("before their split");
+        scene.force(KEY - 1, false);
         assertEveryKeyHasARow();
     }
 
@@ -154,8 +157,8 @@ class LostHistoryTest {
         writeWhatWillBeLost();
         restore();
         scene.cluster.await(
-                "the parent's state", () -> tablet(KEY - 1).getDetail().contains("gone back in time"));
-        force(KEY - 1, false);
+                "the parent's state", () -> scene.tablet(KEY - 1).getDetail().contains("gone back in time"));
+        scene.force(KEY - 1, false);
         scene.put(KEY);
         scene.put(KEY - 1);
 
@@ -175,17 +178,28 @@ class LostHistoryTest {
         scene.runSeconds(20);
         scene.split(KEY + 10);
         scene.moveOffLeader(KEY);
+        long parentId = scene.tablet(KEY).getRoute().getTabletId();
         restore();
-        var _ = scene.cluster.control().splitTablet(TABLE, Key.of(KEY));
+        // The controllers would send this only to a leader that they still take for a member.
+        SplitTabletRequest split = SplitTabletRequest.newBuilder()
+                .setTabletId(parentId)
+                .setChildId(parentId + 1)
+                .setKey(Key.of(KEY).toByteString())
+                .build();
+        scene.world.await(scene.cluster
+                .operator()
+                .process()
+                .rpc()
+                .call(scene.leader(KEY).name(), TabletAdminMethods.SPLIT, split, Duration.ofSeconds(5)));
         scene.runSeconds(30);
 
-        force(KEY - 1, false);
+        scene.force(KEY - 1, false);
         scene.runSeconds(1);
 
-        assertThat(tablet(KEY).getRoute().getKeys().getStart())
+        assertThat(scene.tablet(KEY).getRoute().getKeys().getStart())
                 .isEqualTo(Key.of(KEY).toByteString());
         scene.runSeconds(4);
-        assertThat(tablet(KEY).getDetail()).contains("gone back in time");
+        assertThat(scene.tablet(KEY).getDetail()).contains("gone back in time");
     }
 
     @Test
@@ -212,13 +226,14 @@ class LostHistoryTest {
     @Test
     void aMoveThatIsUndoneCostsNoReplica() {
         backUp();
-        List<String> members = SampleScene.names(tablet(KEY).getRoute().getReplicasList());
+        List<String> members = SampleScene.names(scene.tablet(KEY).getRoute().getReplicasList());
         scene.moveOffLeader(KEY);
         writeWhatWillBeLost();
 
         restore();
 
-        scene.cluster.await("the tablet's state", () -> tablet(KEY).getDetail().contains("gone back in time"));
+        scene.cluster.await(
+                "the tablet's state", () -> scene.tablet(KEY).getDetail().contains("gone back in time"));
         scene.runSeconds(5);
         long tableId = scene.table().id();
         assertThat(members)
@@ -228,7 +243,7 @@ class LostHistoryTest {
                                 .tablets()
                                 .find(tableId, Key.of(KEY)))
                         .isNotNull());
-        force(KEY, false);
+        scene.force(KEY, false);
         assertEveryKeyHasARow();
     }
 
@@ -320,12 +335,9 @@ class LostHistoryTest {
         samples.forEach(SimulatedNode::crash);
         restore();
         scene.runSeconds(10);
-        List<SimulatedNode> away = SampleScene.names(tablet(0).getRoute().getReplicasList()).stream()
-                .map(scene.cluster::node)
-                .limit(2)
-                .toList();
+        List<SimulatedNode> away = scene.replicas(0).subList(0, 2);
         away.forEach(SimulatedNode::crash);
-        force(0, false);
+        scene.force(0, false);
         away.forEach(SimulatedNode::revive);
 
         scene.cluster.heal();
@@ -337,11 +349,7 @@ class LostHistoryTest {
     void theOnlyTabletReplicaThatRemembersSpeaksUpAndKeepsItsRows() {
         scene.world.await(scene.cluster.control().dropSample(TABLE, Rate.WHOLE));
         backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
-        List<String> members = SampleScene.names(tablet(KEY).getRoute().getReplicasList());
-        SimulatedNode newcomer = scene.cluster.nodes(NodeRole.TABLET).stream()
-                .filter(node -> !members.contains(node.name()))
-                .findFirst()
-                .orElseThrow();
+        SimulatedNode newcomer = scene.outsider(KEY);
         backups.remove(newcomer);
         scene.moveOffLeader(KEY);
         lostWrite = scene.put(KEY);
@@ -357,15 +365,87 @@ class LostHistoryTest {
                 "a file of its rows", () -> !newcomer.disks().aside().isEmpty());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaOfALostHistoryThatIsReplacedIsReportedEvenAfterARestart(boolean restarts) {
+        scene.world.await(scene.cluster.control().dropSample(TABLE, Rate.WHOLE));
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        SimulatedNode survivor =
+                scene.cluster.node(scene.tablet(KEY).getRoute().getReplicas(0).getName());
+        scene.runSeconds(1);
+        lostWrite = scene.put(KEY);
+        scene.runSeconds(1);
+        survivor.stop();
+        SimulatedNode.Backup later = survivor.backUp();
+        restore();
+        scene.cluster.await("whole tablets", () -> Simulation.isWhole(scene.cluster));
+        String spare = scene.outsider(KEY).name();
+        scene.runSeconds(10);
+        scene.world.await(
+                scene.cluster.control().moveTablet(scene.tablet(KEY).getRoute().getTabletId(), survivor.name(), spare));
+        scene.network.hold(packet ->
+                packet.message() instanceof HistoryReport && packet.from().equals(survivor.name()));
+
+        survivor.restore(later);
+        scene.runSeconds(2);
+        assertThat(survivor.tabletServer().tablets().find(scene.table().id(), Key.of(KEY)))
+                .isNull();
+        if (restarts) {
+            survivor.restart();
+        }
+        scene.stopHolding();
+
+        awaitReport(survivor.name());
+        if (!restarts) {
+            scene.cluster.await(
+                    "a file of its rows", () -> !survivor.disks().aside().isEmpty());
+        }
+    }
+
     @Test
-    void controllersThatForgetAForceReportNoLossWhenTheOldReplicasReachThemFirst() {
-        List<SimulatedNode> members = SampleScene.names(tablet(KEY).getRoute().getReplicasList()).stream()
+    void aLoneReplicaOfAForgottenSplitsChildIsSetAside() {
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        SimulatedNode newcomer = scene.outsider(KEY);
+        backups.remove(newcomer);
+        scene.split(KEY);
+        scene.moveOffLeader(KEY);
+        writeWhatWillBeLost();
+
+        restore();
+
+        scene.cluster.await(
+                "the replica to go",
+                () -> newcomer.tabletServer().tablets().find(scene.table().id(), Key.of(KEY)) == null);
+        scene.cluster.awaitHealthy();
+        assertThat(newcomer.disks().aside()).isNotEmpty();
+    }
+
+    @Test
+    void aForgottenTableThatHasLostItsMajorityLeavesItsLastServerHealthy() {
+        backUp(NodeRole.CONTROLLER);
+        scene.workload.createTable("later", 1, 1);
+        List<SimulatedNode> holders = scene.cluster.tablets().stream()
+                .filter(tablet -> tablet.getTableName().equals("later"))
+                .flatMap(tablet -> SampleScene.names(tablet.getRoute().getReplicasList()).stream())
                 .map(scene.cluster::node)
                 .toList();
+        restore();
+
+        for (SimulatedNode lost : holders.subList(0, 2)) {
+            lost.wipe();
+            scene.runSeconds(10);
+        }
+
+        scene.cluster.awaitHealthy();
+    }
+
+    @Test
+    void controllersThatForgetAForceReportNoLossWhenTheOldReplicasReachThemFirst() {
+        List<SimulatedNode> members = scene.replicas(KEY);
         List<SimulatedNode> away = members.subList(0, 2);
         backUp(NodeRole.CONTROLLER);
         away.forEach(SimulatedNode::stop);
-        force(KEY, false);
+        scene.force(KEY, false);
         scene.put(KEY);
         List<SimulatedNode> aware = scene.cluster.nodes().stream()
                 .filter(node -> !away.contains(node) && node.role() != NodeRole.CONTROLLER)
@@ -394,8 +474,8 @@ class LostHistoryTest {
         scene.leader(KEY);
         scene.runSeconds(1);
         scene.cluster.await("the tablet's state", () -> {
-            assertThat(tablet(KEY - 1).getState()).isNotEqualTo("ready");
-            return tablet(KEY - 1).getDetail().contains("gone back in time");
+            assertThat(scene.tablet(KEY - 1).getState()).isNotEqualTo("ready");
+            return scene.tablet(KEY - 1).getDetail().contains("gone back in time");
         });
     }
 
@@ -432,18 +512,6 @@ class LostHistoryTest {
         for (NodeRole role : roles) {
             scene.cluster.nodes(role).forEach(node -> backups.put(node, node.backUp()));
         }
-    }
-
-    private TabletListing tablet(long key) {
-        return scene.cluster.tablets().stream()
-                .filter(tablet -> Messages.range(tablet.getRoute().getKeys()).contains(Key.of(key)))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private void force(long key, boolean acceptEmpty) {
-        scene.world.await(
-                scene.cluster.control().forceTablet(tablet(key).getRoute().getTabletId(), acceptEmpty));
     }
 
     private void assertEveryKeyHasARow() {

@@ -15,7 +15,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableSampleStatus;
-import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.TabletListing;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ControllerChannel;
@@ -168,21 +168,44 @@ final class SampleScene {
         world.await(cluster.control().splitTablet(TABLE, Key.of(key)));
     }
 
+    void merge(long key) {
+        world.await(cluster.control().mergeTablet(table().id(), Key.of(key)));
+    }
+
+    void force(long key, boolean acceptEmpty) {
+        world.await(cluster.control().forceTablet(tablet(key).getRoute().getTabletId(), acceptEmpty));
+    }
+
+    TabletListing tablet(long key) {
+        return cluster.tablets().stream()
+                .filter(tablet -> Messages.range(tablet.getRoute().getKeys()).contains(Key.of(key)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    List<SimulatedNode> replicas(long key) {
+        return names(tablet(key).getRoute().getReplicasList()).stream()
+                .map(cluster::node)
+                .toList();
+    }
+
+    /** A tablet server that has no replica of the key's tablet. */
+    SimulatedNode outsider(long key) {
+        List<SimulatedNode> members = replicas(key);
+        return cluster.nodes(NodeRole.TABLET).stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Moves the key's tablet from its leader to the server that has no replica of it. */
     void moveOffLeader(long key) {
         cluster.await("whole tablets", () -> Simulation.isWhole(cluster));
-        TabletRoute route = cluster.tablets().stream()
-                .map(tablet -> tablet.getRoute())
-                .filter(tablet -> Messages.range(tablet.getKeys()).contains(Key.of(key)))
-                .findFirst()
-                .orElseThrow();
-        String spare = cluster.nodes(NodeRole.TABLET).stream()
-                .map(SimulatedNode::name)
-                .filter(name -> !names(route.getReplicasList()).contains(name))
-                .findFirst()
-                .orElseThrow();
-        world.await(
-                cluster.control().moveTablet(route.getTabletId(), leader(key).name(), spare));
+        world.await(cluster.control()
+                .moveTablet(
+                        tablet(key).getRoute().getTabletId(),
+                        leader(key).name(),
+                        outsider(key).name()));
     }
 
     /** A counter summed over all nodes, by its name after "minitable." and then its tags. */

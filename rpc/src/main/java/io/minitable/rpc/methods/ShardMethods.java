@@ -2,6 +2,7 @@ package io.minitable.rpc.methods;
 
 import io.minitable.protocol.AuditReply;
 import io.minitable.protocol.AuditRequest;
+import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.SourceRowsRequest;
@@ -13,6 +14,10 @@ public final class ShardMethods {
     /** To the controllers' leader. Repeat it until it is done. */
     public static final Method<SplitAtKey, OperationResponse> SPLIT =
             Method.live("shard.split", SplitAtKey.parser(), OperationResponse.parser());
+
+    /** To the controllers' leader. Repeat it until it is done. */
+    public static final Method<MergeKeys, OperationResponse> MERGE =
+            Method.live("shard.merge", MergeKeys.parser(), OperationResponse.parser());
 
     /** To a sample server. Repeat it until it is done. */
     public static final Method<AuditRequest, AuditReply> AUDIT =

@@ -6,12 +6,14 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbandonedRowsHeader;
-import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.TabletRecord;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
@@ -124,13 +126,24 @@ public final class Abandonments {
         return environment.loop().after(RETRY).thenCompose(_ -> finish(replica, request));
     }
 
-    /** Writes the rows of a replica whose tablet has gone on without them to a file, and leaves the replica as it is. */
-    CompletableFuture<Void> copyAside(Replica replica, TableDescriptor table) {
-        FrozenTablet tablet = replica.tablet().freeze();
-        AbandonReplicaRequest request = AbandonReplicaRequest.newBuilder()
-                .setTabletId(replica.id())
-                .setTable(table)
-                .build();
+    /** Ends a replica that no controller has given up, and keeps its rows. */
+    void begin(Replica replica, Catalog catalog) {
+        begin(request(replica.tablet().record(), catalog));
+    }
+
+    private static AbandonReplicaRequest request(TabletRecord tablet, Catalog catalog) {
+        AbandonReplicaRequest.Builder request =
+                AbandonReplicaRequest.newBuilder().setTabletId(tablet.getTabletId());
+        catalog.table(tablet.getTableId())
+                .map(Catalog.Table::descriptor)
+                .or(() -> catalog.keptTable(tablet.getTableId()).map(KeptTable::getTable))
+                .ifPresent(request::setTable);
+        return request.build();
+    }
+
+    /** Writes rows that their tablet has gone on without to a file, and closes the view. */
+    CompletableFuture<Void> copyAside(FrozenTablet tablet, Catalog catalog) {
+        AbandonReplicaRequest request = request(tablet.header().getRecord(), catalog);
         return writer.run(() -> save(tablet, request, "has gone back in time on other servers"));
     }
 

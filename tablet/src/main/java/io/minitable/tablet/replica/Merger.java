@@ -3,7 +3,6 @@ package io.minitable.tablet.replica;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FrozenState;
@@ -169,10 +168,7 @@ public final class Merger {
         } else if (other.id() == right.tabletId() || other.isFrozen()) {
             host.end(other.id());
         } else if (now - blockedSinceNanos.computeIfAbsent(other.id(), _ -> now) > PATIENCE.toNanos()) {
-            AbandonReplicaRequest.Builder request =
-                    AbandonReplicaRequest.newBuilder().setTabletId(other.id());
-            cluster.catalog().table(other.tableId()).ifPresent(table -> request.setTable(table.descriptor()));
-            abandonments.begin(request.build());
+            abandonments.begin(other, cluster.catalog());
         }
     }
 }

@@ -15,7 +15,17 @@ final class StateKeys {
 
     static final Span ALL = new Span(Space.STATE, new byte[0], key(-1L, END));
 
+    /** What destroyed replicas had seen. It belongs to no tablet, and follows them all. */
+    static final Span RECOLLECTIONS = new Span(Space.STATE, key(-1L, END), key(-1L, (byte) (END + 1)));
+
     private StateKeys() {}
+
+    static byte[] recollection(long id) {
+        return ByteBuffer.allocate(2 * Long.BYTES + 1)
+                .put(RECOLLECTIONS.start())
+                .putLong(id)
+                .array();
+    }
 
     static byte[] record(long tabletId) {
         return key(tabletId, RECORD);

@@ -1,0 +1,255 @@
+package io.minitable.control.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.control.placement.MergePolicy;
+import io.minitable.control.placement.Server;
+import io.minitable.control.state.Restores;
+import io.minitable.control.state.TableTablets;
+import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.AbsorbTabletRequest;
+import io.minitable.protocol.FreezeTabletRequest;
+import io.minitable.protocol.FreezeTabletResponse;
+import io.minitable.protocol.InspectReplicaRequest;
+import io.minitable.protocol.MergeKeys;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.methods.TabletAdminMethods;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges tablets into their left neighbours. The right one is frozen, and from then on the merge can only go forward: whichever
+ * tablet ends where it starts is told to absorb it, by any leader of the controllers, until one has.
+ */
+final class TabletMerges {
+    private static final Logger LOG = LoggerFactory.getLogger(TabletMerges.class);
+    private static final int MAX_AT_ONCE = 64;
+
+    /** A merge that has not frozen its tablet by then is given up. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private final Term term;
+    private final NodeTracker nodes;
+    private final TabletTracker tablets;
+    private final TabletCommands commands;
+    private final TabletChanges changes;
+    /** By the right tablet's id. */
+    private final Map<Long, Deadline> underWay = new LinkedHashMap<>();
+
+    TabletMerges(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands, TabletChanges changes) {
+        this.term = term;
+        this.nodes = nodes;
+        this.tablets = tablets;
+        this.commands = commands;
+        this.changes = changes;
+    }
+
+    /** Call it for each tablet of a round, in key order. */
+    void visit(TableTablets table, TabletDescriptor right) {
+        MergePolicy policy = term.settings().merges();
+        long nowNanos = term.nowNanos();
+        TabletStatus status = tablets.status(right.getTabletId());
+        if (right.getFrozen()) {
+            underWay.putIfAbsent(right.getTabletId(), new Deadline());
+        } else if (status.staysSlight(policy, nowNanos)
+                && policy.isWorthCopying(status.report().getBytes())
+                && underWay.size() < MAX_AT_ONCE
+                && !table.isPinned(TableTablets.startOf(right))
+                && term.state()
+                        .catalog()
+                        .table(table.id())
+                        .filter(Restores::isUnfinished)
+                        .isEmpty()) {
+            table.leftOf(right)
+                    .filter(left -> isSlightWith(tablets.status(left.getTabletId()), status))
+                    .filter(left -> changes.isIdle(left)
+                            && changes.isIdle(right)
+                            && obstacle(left, right).isEmpty())
+                    .ifPresent(_ -> begin(right, "size"));
+        }
+    }
+
+    private boolean isSlightWith(TabletStatus left, TabletStatus right) {
+        MergePolicy policy = term.settings().merges();
+        long nowNanos = term.nowNanos();
+        return left.staysSlight(policy, nowNanos)
+                && left.apartUntil.hasPassed(nowNanos)
+                && policy.isSlight(
+                        left.report().getBytes() + right.report().getBytes(),
+                        left.writesPerSecond(nowNanos) + right.writesPerSecond(nowNanos));
+    }
+
+    /** An operator's merge. A large tablet goes a part at a time. */
+    OperationResponse merge(MergeKeys request) {
+        KeyRange keys = Messages.range(request.getKeys());
+        if (keys.start().isEmpty()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "the key is in the table's first tablet, so there is none before it to merge into",
+                    "Pass a key of the next tablet. minitable.tablets shows where each starts.");
+        }
+        TableTablets table = term.directory()
+                .table(request.getTableId())
+                .filter(found -> !found.isRetired())
+                .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"));
+        List<TabletDescriptor> rest = table.tabletsFrom(keys.start()).stream()
+                .map(TabletEntry::getTablet)
+                .dropWhile(tablet -> TableTablets.startOf(tablet).compareTo(keys.start()) < 0)
+                .takeWhile(tablet -> keys.contains(TableTablets.startOf(tablet)))
+                .toList();
+        if (rest.isEmpty()) {
+            return Operation.done();
+        }
+        TabletDescriptor right = rest.getFirst();
+        Optional<TabletDescriptor> left = table.leftOf(right);
+        if (left.isPresent() && !right.getFrozen() && !isUnderWay(right)) {
+            requireRoom(left.get(), rest);
+            Optional<String> obstacle = obstacle(left.get(), right);
+            if (obstacle.isPresent()) {
+                return Operation.waiting(obstacle.get());
+            }
+            begin(right, "operator");
+        }
+        return Operation.waiting("tablet " + right.getTabletId() + " is merging");
+    }
+
+    private void requireRoom(TabletDescriptor left, List<TabletDescriptor> rest) {
+        long bytes = Stream.concat(Stream.of(left), rest.stream())
+                .mapToLong(
+                        tablet -> tablets.status(tablet.getTabletId()).report().getBytes())
+                .sum();
+        if (bytes > term.settings().splits().maxBytes()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "the merged tablet would have " + bytes + " bytes, and split again",
+                    "Raise controller.split_bytes first.");
+        }
+    }
+
+    boolean isUnderWay(TabletDescriptor right) {
+        return right.getFrozen() || underWay.containsKey(right.getTabletId());
+    }
+
+    /** The right tablet's keys will wait for the left one, so both have to be sound. */
+    private Optional<String> obstacle(TabletDescriptor left, TabletDescriptor right) {
+        if (isUnderWay(left) || left.getEndVersion() > right.getVersion()) {
+            return Optional.of("tablet " + left.getTabletId() + " cannot absorb its neighbour yet");
+        }
+        return Stream.of(left, right)
+                .filter(tablet -> tablets.leader(tablet).isEmpty()
+                        || !tablets.troubles(tablet).isEmpty()
+                        || tablets.isBehind(tablet)
+                        || tablets.isChanging(tablet.getTabletId())
+                        || tablets.status(tablet.getTabletId()).move != null
+                        || tablet.getVotersList().stream()
+                                .anyMatch(voter -> nodes.room(voter.getId()) == Server.Room.NONE))
+                .findFirst()
+                .map(tablet -> "tablet " + tablet.getTabletId() + " is not ready " + tablets.troubles(tablet));
+    }
+
+    private void begin(TabletDescriptor right, String reason) {
+        LOG.info("Merging tablet {} into the one before it: {}", right.getTabletId(), reason);
+        changes.count("merge_" + reason);
+        underWay.computeIfAbsent(right.getTabletId(), _ -> new Deadline()).set(term.nowNanos(), PATIENCE);
+        pursue(right.getTabletId());
+    }
+
+    /** Takes each merge a step further. The keys of a frozen tablet are waiting, so call it whenever the directory changes. */
+    void pursueAll() {
+        if (!underWay.isEmpty()) {
+            List.copyOf(underWay.keySet()).forEach(this::pursue);
+        }
+    }
+
+    private void pursue(long rightId) {
+        TabletDescriptor right =
+                term.directory().tablet(rightId).map(TabletEntry::getTablet).orElse(null);
+        TableTablets table = right == null
+                ? null
+                : term.directory().table(right.getTableId()).orElseThrow();
+        if (right == null
+                || table == null
+                || table.isRetired()
+                || (!right.getFrozen() && requireNonNull(underWay.get(rightId)).hasPassed(term.nowNanos()))) {
+            underWay.remove(rightId);
+            return;
+        }
+        table.leftOf(right)
+                .filter(left -> right.getFrozen()
+                        ? !left.getFrozen() && tablets.leader(left).isPresent()
+                        : obstacle(left, right).isEmpty())
+                .filter(_ -> right.getFrozen()
+                        ? tablets.status(rightId).nextAbsorb.tryRenew(term.nowNanos(), TabletCommands.REPEAT_INTERVAL)
+                        : tablets.status(rightId).nextFreeze.tryRenew(term.nowNanos(), TabletCommands.REPEAT_INTERVAL))
+                .ifPresent(left -> {
+                    changes.markBusy(left.getTabletId());
+                    changes.markBusy(rightId);
+                    if (right.getFrozen()) {
+                        absorb(left, right);
+                    } else {
+                        freeze(right, tablets.leader(right).orElseThrow());
+                    }
+                });
+    }
+
+    /**
+     * Each voter first makes its state durable. The merge destroys that state, and one from before a split would take its
+     * share of the child with it.
+     */
+    private void freeze(TabletDescriptor right, NodeRef leader) {
+        InspectReplicaRequest inspection = InspectReplicaRequest.newBuilder()
+                .setTabletId(right.getTabletId())
+                .setDurable(true)
+                .build();
+        FreezeTabletRequest request = FreezeTabletRequest.newBuilder()
+                .setTabletId(right.getTabletId())
+                .setKeys(right.getKeys())
+                .build();
+        Futures.all(right.getVotersList().stream()
+                        .map(voter -> commands.ask(voter, TabletAdminMethods.INSPECT, inspection))
+                        .toList())
+                .thenCompose(answers -> answers.stream()
+                                .allMatch(answer -> answer.filter(
+                                                held -> held.getTablet().getVersion() >= right.getVersion())
+                                        .isPresent())
+                        ? commands.ask(leader, TabletAdminMethods.FREEZE, request)
+                        : CompletableFuture.completedFuture(Optional.<FreezeTabletResponse>empty()))
+                .thenAccept(answer -> answer.ifPresent(response -> {
+                    if (response.getCutKey().isEmpty()) {
+                        tablets.learn(response.getTablet());
+                    } else {
+                        changes.split(right, leader, response.getCutKey(), TabletChanges.Cause.MERGE);
+                    }
+                }));
+    }
+
+    /** Any replica that has frozen has all of it, so the right tablet needs no leader any more. */
+    private void absorb(TabletDescriptor left, TabletDescriptor right) {
+        List<NodeRef> holders = right.getVotersList().stream()
+                .filter(voter -> nodes.isUp(voter.getId()))
+                .toList();
+        if (holders.isEmpty()) {
+            return;
+        }
+        NodeRef source = tablets.leader(right)
+                .orElseGet(() -> holders.get(term.environment().random().nextInt(holders.size())));
+        AbsorbTabletRequest request = AbsorbTabletRequest.newBuilder()
+                .setTabletId(left.getTabletId())
+                .setFrozenTabletId(right.getTabletId())
+                .setSource(source)
+                .build();
+        commands.send(tablets.leader(left).orElseThrow(), TabletAdminMethods.ABSORB, request)
+                .thenAccept(merged -> merged.ifPresent(tablets::learn));
+    }
+}
