@@ -123,17 +123,27 @@ enum CellType {
             case FLOAT -> in.readFloat();
             case DOUBLE -> in.readDouble();
             case HUGEINT -> new BigInteger(in.readByteArray());
-            case DECIMAL -> {
-                int scale = in.readSInt32();
-                yield new BigDecimal(new BigInteger(in.readByteArray()), scale);
-            }
+            case DECIMAL -> decimal(in);
             case BLOB -> in.readByteArray();
             case UUID -> new UUID(in.readFixed64(), in.readFixed64());
             case VARCHAR, INTERVAL, TIME, LIST, SMALL_INTEGER, OTHER -> in.readString();
         };
     }
 
-    /** Text may also be given as its UTF-8 bytes. */
+    private static BigDecimal decimal(CodedInputStream in) throws IOException {
+int scale = in.readSInt32();
+int length = in.readRawVarint32();
+if (length > Long.BYTES) {
+return new BigDecimal(new BigInteger(in.readRawBytes(length)), scale);
+}
+long unscaled = in.readRawByte();
+for (int i = 1; i < length; i++) {
+unscaled = unscaled << Byte.SIZE | Byte.toUnsignedLong(in.readRawByte());
+}
+return BigDecimal.valueOf(unscaled, scale);
+}
+
+/** Text may also be given as its UTF-8 bytes. */
     void append(DuckDBAppender appender, Object raw) throws SQLException {
         switch (this) {
             case BOOLEAN -> appender.append((boolean) raw);

@@ -23,39 +23,13 @@ public final class RowBatches {
     }
 
     private static List<@Nullable Object[]> rows(RowBatch batch, boolean hasLists) {
-        CellType[] cells = CellType.of(batch.getTypesList());
-        CodedInputStream in = batch.getCells().newCodedInput();
-        List<@Nullable Object[]> rows = new ArrayList<>(batch.getRowCount());
-        try {
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                @Nullable Object[] values = new Object[cells.length];
-                for (int i = 0; i < cells.length; i++) {
-                    values[i] = read(in, batch.getTypes(i), cells[i], hasLists);
-                }
-                rows.add(values);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return rows;
-    }
-
-    private static @Nullable Object read(CodedInputStream in, String type, CellType cell, boolean hasLists)
-            throws IOException {
-        if (!in.readBool()) {
-            return null;
-        }
-        if (cell != CellType.LIST || !hasLists) {
-            return JavaValues.fromRaw(cell, cell.decode(in));
-        }
-        String elementType = JavaValues.elementOf(type);
-        CellType elementCell = CellType.of(elementType);
-        List<@Nullable Object> elements = new ArrayList<>();
-        for (int left = in.readUInt32(); left > 0; left--) {
-            elements.add(read(in, elementType, elementCell, true));
-        }
-        return elements;
-    }
+var reader = new RowReader(batch, CellType.of(batch.getTypesList()), hasLists);
+List<@Nullable Object[]> rows = new ArrayList<>(batch.getRowCount());
+while (rows.size() < batch.getRowCount()) {
+rows.add(reader.next());
+}
+return rows;
+}
 
     /** A batch of the given DuckDB types. A TIMESTAMP may also be given as an Instant. */
     public static RowBatch of(List<String> types, Iterable<@Nullable Object[]> rows) {

@@ -43,7 +43,7 @@ public enum JavaFunction {
     /** The digits of a {@linkplain Recipes recipe}. */
     NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),
     NUMERIC_SCALE(given -> Integer.toString(Recipes.evaluate(given[0]).scale())),
-    NUMERIC_KEY(given -> SortKeys.of(Recipes.evaluate(given[0]))),
+    NUMERIC_KEY(given -> Recipes.sortKey(given[0])),
 
     /** The value at the end of a {@linkplain Json#follow path}, whose steps come after the document. */
     JSON_AT(given -> follow(Flavor.JSON, given, found -> asWritten(given, found))),

@@ -35,7 +35,12 @@ public final class Recipes {
         return machine.stack.pop();
     }
 
-    private BigDecimal apply(String word) {
+    /** A text that is equal and sorts as the value does. */
+public static String sortKey(String recipe) {
+return SortKeys.of(evaluate(recipe));
+}
+
+private BigDecimal apply(String word) {
         return switch (word) {
             case "negate" -> stack.pop().negate();
             case "abs" -> stack.pop().abs();

@@ -1,4 +1,5 @@
 package io.minitable.sql.evaluate;
+import java.util.function.LongPredicate;
 
 import com.google.common.collect.Ordering;
 import com.google.common.math.LongMath;
@@ -32,13 +33,10 @@ public final class Evaluator {
     /** A template may repeat its arguments, so nested ones can grow without bound. */
     private static final int MAX_NODES = 20_000;
 
-    /** Up to this many rows, the first of an order are selected without sorting the rest. */
-    private static final int MAX_SELECTED = 10_000;
-
     private final boolean isListing;
     private final Supplier<Rows> root;
-    private Function<String, Rows> reads = _ -> () -> null;
-    private Budget budget = new Budget(0, () -> {});
+    private ReadRows reads = (_, _) -> List.of();
+    private Budget budget = new Budget(0, _ -> true, () -> {});
     private int nodes;
 
     private Evaluator(Relation query) {
@@ -72,27 +70,32 @@ public final class Evaluator {
         };
     }
 
-    /** The rows of a listing, as the reads give them. */
-    public Rows stream(Function<String, Rows> readsByName) {
-        reads = readsByName;
-        return root.get();
-    }
+/** The rows of a listing, as the reads give them. */
+public Rows stream(Function<String, Rows> readsByName) {
+reads = (name, _) -> List.of(readsByName.apply(name));
+return root.get();
+}
 
-    /**
-     * All the rows, or empty if the engine has to compute them after all.
-     *
-     * @param readsByName gives a read's rows from the start, each time that it is asked
-     * @param inputCells the size of all the reads, to which memory and time are held in proportion
-     * @param pause is called every few thousand rows. If it fails with an SQL error, the result is empty.
-     */
-    public Optional<List<@Nullable Object[]>> run(Function<String, Rows> readsByName, long inputCells, Runnable pause) {
-        budget = new Budget(inputCells, pause);
-        try {
-            return Optional.of(hold(stream(readsByName)));
-        } catch (LeftToEngine | ArithmeticException | MinitableException | StackOverflowError notOrdinary) {
-            return Optional.empty();
-        }
-    }
+/**
+ * All the rows, or empty if the engine has to compute them after all.
+ *
+ * @param inputCells the size of all the reads, to which memory and time are held in proportion
+ * @param heap says whether the run may hold so many cells
+ * @param pause is called every few thousand rows. If it fails with an SQL error, the result is empty.
+ */
+public Optional<List<@Nullable Object[]>> run(ReadRows rows, long inputCells, LongPredicate heap, Runnable pause) {
+reads = rows;
+budget = new Budget(inputCells, heap, pause);
+try {
+return Optional.of(hold(root.get()));
+} catch (LeftToEngine | ArithmeticException | MinitableException | StackOverflowError notOrdinary) {
+return Optional.empty();
+}
+}
+
+Budget.Tally tally() {
+return budget.new Tally();
+}
 
     Budget budget() {
         return budget;
@@ -106,46 +109,58 @@ public final class Evaluator {
         return new ScalarCompiler(this, input.columns());
     }
 
-    List<@Nullable Object[]> hold(Rows rows) {
-        List<@Nullable Object[]> held = new ArrayList<>();
-        for (var row = rows.next(); row != null; row = rows.next()) {
-            budget.hold(row.length + 1);
-            held.add(row);
-        }
-        return held;
-    }
+List<@Nullable Object[]> hold(Rows rows) {
+List<List<@Nullable Object[]>> parts = Parts.reduce(rows, part -> {
+Budget.Tally tally = tally();
+return part.map(row -> {
+tally.hold(row.length + 1);
+return row;
+}).toList();
+});
+List<@Nullable Object[]> held = parts.getFirst();
+parts.subList(1, parts.size()).forEach(held::addAll);
+return held;
+}
 
-    Supplier<Rows> compile(Relation relation) {
-        return switch (relation) {
-            case Relation.Raw read -> read(read);
-            case Values values -> values(values);
-            case Filter filter -> filter(filter);
-            case Project project -> project(project);
-            case Aggregation aggregation when aggregation.groupingSets().isEmpty() -> aggregate(aggregation);
-            case Windowing windowing -> window(windowing);
-            case Relation.Join join -> new HashJoin(this, join);
-            case SetOperation set when set.operator() == SetOperator.UNION && set.all() -> concatenate(set);
-            case Sort sort -> sort(sort, Long.MAX_VALUE);
-            case Limit limit -> limit(limit);
-            default -> throw new LeftToEngine();
-        };
-    }
+Supplier<Rows> compile(Relation relation) {
+return compile(relation, 0);
+}
 
-    private Supplier<Rows> read(Relation.Raw read) {
-        SqlType[] types = read.columns().stream().map(Scalar::type).toArray(SqlType[]::new);
-        LeftToEngine.unless(Arrays.stream(types).noneMatch(type -> type.kind().isArray()));
-        if (isListing) {
-            return () -> reads.apply(read.sql());
-        }
-        return () -> reads.apply(read.sql()).map(row -> {
-            budget.step();
-            @Nullable Object[] values = new Object[types.length];
-            for (int i = 0; i < values.length; i++) {
-                values[i] = Operands.of(row[i], types[i]);
-            }
-            return values;
-        });
-    }
+/** If the rows come from a read, those that agree in so many of its first columns are in one part. */
+Supplier<Rows> compile(Relation relation, int keyCount) {
+return switch (relation) {
+case Relation.Raw read -> read(read, keyCount);
+case Values values -> values(values);
+case Filter filter -> filter(filter, keyCount);
+case Project project -> project(project, keyCount);
+case Aggregation aggregation when aggregation.groupingSets().isEmpty() -> new Grouping(this, aggregation);
+case Windowing windowing -> window(windowing);
+case Relation.Join join -> new HashJoin(this, join);
+case SetOperation set when set.operator() == SetOperator.UNION && set.all() -> concatenate(set);
+case Sort sort -> new Sorting(this, sort, Long.MAX_VALUE);
+case Limit limit -> limit(limit);
+default -> throw new LeftToEngine();
+};
+}
+
+private Supplier<Rows> read(Relation.Raw read, int keyCount) {
+SqlType[] types = read.columns().stream().map(Scalar::type).toArray(SqlType[]::new);
+LeftToEngine.unless(Arrays.stream(types).noneMatch(type -> type.kind().isArray()));
+if (isListing) {
+return () -> Parts.of(reads.parts(read.sql(), 0));
+}
+return () -> Parts.each(Parts.of(reads.parts(read.sql(), keyCount)), part -> {
+Budget.Tally tally = tally();
+return part.map(row -> {
+tally.step();
+@Nullable Object[] values = new Object[types.length];
+for (int i = 0; i < values.length; i++) {
+values[i] = Operands.of(row[i], types[i]);
+}
+return values;
+});
+});
+}
 
     private Supplier<Rows> values(Values values) {
         var scalars = new ScalarCompiler(this, List.of());
@@ -155,76 +170,17 @@ public final class Evaluator {
                 .iterator());
     }
 
-    private Supplier<Rows> filter(Filter filter) {
-        Supplier<Rows> input = compile(filter.input());
+    private Supplier<Rows> filter(Filter filter, int keyCount) { Supplier<Rows> input = compile(filter.input(), keyCount);
         Computation condition = over(filter.input()).compile(filter.condition());
-        return () -> {
-            Rows rows = input.get();
-            return () -> {
-                var row = rows.next();
+        return () -> Parts.each(input.get(), rows -> () -> { var row = rows.next();
                 while (row != null && !condition.holdsIn(row)) {
                     row = rows.next();
                 }
-                return row;
-            };
-        };
-    }
+                return row; }); }
 
-    private Supplier<Rows> project(Project project) {
-        Supplier<Rows> input = compile(project.input());
+    private Supplier<Rows> project(Project project, int keyCount) { Supplier<Rows> input = compile(project.input(), keyCount);
         Computation[] values = over(project.input()).compile(project.scalars());
         return () -> input.get().map(row -> Computation.valuesIn(values, row));
-    }
-
-    private static final class Group {
-        private final @Nullable Object[] keys;
-        private final Fold.State[] states;
-
-        Group(@Nullable Object[] keys, Fold[] folds) {
-            this.keys = keys;
-            this.states = new Fold.State[folds.length];
-            Arrays.setAll(states, i -> folds[i].start());
-        }
-
-        @Nullable
-        Object[] row() {
-            @Nullable Object[] row = Arrays.copyOf(keys, keys.length + states.length);
-            for (int i = 0; i < states.length; i++) {
-                row[keys.length + i] = states[i].result();
-            }
-            return row;
-        }
-    }
-
-    private Supplier<Rows> aggregate(Aggregation aggregation) {
-        Supplier<Rows> input = compile(aggregation.input());
-        ScalarCompiler scalars = over(aggregation.input());
-        Computation[] keys =
-                scalars.compile(aggregation.keys().stream().map(Binding::value).toList());
-        Fold[] folds = aggregation.aggregates().stream()
-                .map(aggregate -> Fold.compile(aggregate.value(), scalars))
-                .toArray(Fold[]::new);
-        return () -> {
-            Map<@Nullable Object, Group> groups = new LinkedHashMap<>();
-            if (keys.length == 0) {
-                groups.put(List.of(), new Group(new Object[0], folds));
-            }
-            Rows rows = input.get();
-            for (var row = rows.next(); row != null; row = rows.next()) {
-                Object key = Computation.keyIn(keys, row);
-                Group group = groups.get(key);
-                if (group == null) {
-                    budget.hold(1 + keys.length + folds.length);
-                    group = new Group(Computation.valuesIn(keys, row), folds);
-                    groups.put(key, group);
-                }
-                for (Fold.State state : group.states) {
-                    state.add(row, budget);
-                }
-            }
-            return Rows.of(
-                    groups.values().stream().<@Nullable Object[]>map(Group::row).iterator());
-        };
     }
 
     private Supplier<Rows> window(Windowing windowing) {
@@ -253,22 +209,9 @@ public final class Evaluator {
         };
     }
 
-    private Supplier<Rows> sort(Sort sort, long needed) {
-        Supplier<Rows> input = compile(sort.input());
-        Comparator<@Nullable Object[]> order = over(sort.input()).order(sort.keys());
-        return () -> {
-            List<@Nullable Object[]> rows = hold(input.get());
-            if (needed <= MAX_SELECTED && rows.size() > MAX_SELECTED) {
-                return Rows.of(Ordering.from(order).leastOf(rows, (int) needed).iterator());
-            }
-            rows.sort(order);
-            return Rows.of(rows.iterator());
-        };
-    }
-
     private Supplier<Rows> limit(Limit limit) {
         Supplier<Rows> input = limit.input() instanceof Sort sort
-                ? sort(sort, LongMath.saturatedAdd(limit.count(), limit.offset()))
+                ? new Sorting(this, sort, LongMath.saturatedAdd(limit.count(), limit.offset()))
                 : compile(limit.input());
         return () -> new Rows() {
             private final Rows rows = input.get();

@@ -65,7 +65,7 @@ record Fold(Kind kind, Computation argument, @Nullable Computation filter, boole
             this.seen = fold.isDistinct ? new HashSet<>() : null;
         }
 
-        void add(@Nullable Object[] row, Budget budget) {
+        void add(@Nullable Object[] row, Budget.Tally tally) {
             Object value = fold.filter == null || fold.filter.holdsIn(row) ? fold.argument.valueIn(row) : null;
             if (value == null) {
                 return;
@@ -73,13 +73,25 @@ record Fold(Kind kind, Computation argument, @Nullable Computation filter, boole
                 if (!seen.add(Operands.key(value))) {
                     return;
                 }
-                budget.hold(2);
+                tally.hold(2);
             }
             count++;
-            total = switch (fold.kind) {
+include(value);
+}
+
+/** Takes in other rows of an aggregate that is not distinct. */
+void merge(State other) {
+count += other.count;
+if (other.total != null) {
+include(other.total);
+}
+}
+
+private void include(Object value) {
+total = switch (fold.kind) {
                 case COUNT -> null;
                 case SUM, AVERAGE ->
-                    Arithmetic.add(total == null ? 0L : total, value instanceof Float real ? (double) real : value);
+                    total == null && (value instanceof Long || value instanceof BigDecimal) ? value : Arithmetic.add(total == null ? 0L : total, value instanceof Float real ? (double) real : value);
                 case MIN -> total == null || Operands.compare(value, total) < 0 ? value : total;
                 case MAX -> total == null || Operands.compare(value, total) > 0 ? value : total;
                 case ANY -> total == null ? value : total;

@@ -65,7 +65,10 @@ final class Functions {
         if (one instanceof String head
                 && other instanceof String tail
                 && head.length() + tail.length() <= MAX_CHARACTERS) {
-            query.budget().hold(tail.length() / CHARACTERS_IN_A_CELL + head.length() / CHARACTERS_IN_A_CELL);
+            int cells = tail.length() / CHARACTERS_IN_A_CELL + head.length() / CHARACTERS_IN_A_CELL;
+if (cells > 0) {
+query.budget().charge(cells, 1);
+}
             return head.concat(tail);
         }
         throw new LeftToEngine();

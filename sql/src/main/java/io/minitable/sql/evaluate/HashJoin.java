@@ -1,4 +1,5 @@
 package io.minitable.sql.evaluate;
+import java.util.function.Consumer;
 
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
@@ -70,40 +71,46 @@ final class HashJoin implements Supplier<Rows> {
     @Override
     public Rows get() {
         List<@Nullable Object[]> rights = query.hold(right.get());
-        Map<@Nullable Object, List<Integer>> byKey = new HashMap<>();
+        Map<@Nullable Object, List<Integer>> byKey = HashMap.newHashMap(rights.size());
         for (int i = 0; i < rights.size(); i++) {
             byKey.computeIfAbsent(Computation.keyIn(rightKeys, rights.get(i)), _ -> new ArrayList<>(1))
                     .add(i);
         }
-        List<@Nullable Object[]> joined = new ArrayList<>();
-        var matched = new BitSet();
-        Rows lefts = left.get();
-        for (var row = lefts.next(); row != null; row = lefts.next()) {
-            int before = joined.size();
-            for (int candidate : byKey.getOrDefault(Computation.keyIn(leftKeys, row), List.of())) {
-                query.budget().step();
-                var pair = paired(row, rights.get(candidate));
-                if (condition.holdsIn(pair)) {
-                    matched.set(candidate);
-                    emit(pair, joined);
-                }
-            }
-            if (joined.size() == before && join.kind().keepsLeft()) {
-                emit(Arrays.copyOf(row, width), joined);
-            }
-        }
-        for (int i = 0; i < rights.size() && join.kind().keepsRight(); i++) {
-            if (!matched.get(i)) {
-                emit(paired(new Object[0], rights.get(i)), joined);
-            }
-        }
-        return Rows.of(joined.iterator());
-    }
+if (!join.kind().keepsRight()) {
+return Parts.each(left.get(), lefts -> joined(lefts, rights, byKey));
+}
+return joined(left.get(), rights, byKey);
+}
 
-    private void emit(@Nullable Object[] row, List<@Nullable Object[]> joined) {
-        query.budget().hold(width + 1);
-        joined.add(row);
-    }
+private Rows joined(Rows lefts, List<@Nullable Object[]> rights, Map<@Nullable Object, List<Integer>> byKey) {
+Budget.Tally tally = query.tally();
+List<@Nullable Object[]> joined = new ArrayList<>();
+Consumer<@Nullable Object[]> emit = row -> {
+tally.hold(width + 1);
+joined.add(row);
+};
+var matched = new BitSet();
+for (var row = lefts.next(); row != null; row = lefts.next()) {
+int before = joined.size();
+for (int candidate : byKey.getOrDefault(Computation.keyIn(leftKeys, row), List.of())) {
+tally.step();
+var pair = paired(row, rights.get(candidate));
+if (condition.holdsIn(pair)) {
+matched.set(candidate);
+emit.accept(pair);
+}
+}
+if (joined.size() == before && join.kind().keepsLeft()) {
+emit.accept(Arrays.copyOf(row, width));
+}
+}
+for (int i = 0; i < rights.size() && join.kind().keepsRight(); i++) {
+if (!matched.get(i)) {
+emit.accept(paired(new Object[0], rights.get(i)));
+}
+}
+return Rows.of(joined.iterator());
+}
 
     private @Nullable Object[] paired(@Nullable Object[] leftRow, @Nullable Object[] rightRow) {
         @Nullable Object[] pair = Arrays.copyOf(leftRow, width);

@@ -1,4 +1,5 @@
 package io.minitable.sql.evaluate;
+import java.util.function.Supplier;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,4 +54,19 @@ public interface Rows {
     default void drain() {
         Stream.generate(this::next).takeWhile(Objects::nonNull).forEach(_ -> {});
     }
+
+/** Rows that are made when the first is asked for, and let go of after the last. */
+static Rows later(Supplier<Rows> maker) {
+return new Rows() {
+private @Nullable Rows rows;
+
+@Override
+public @Nullable Object @Nullable [] next() {
+rows = rows == null ? maker.get() : rows;
+var row = rows.next();
+rows = row == null ? () -> null : rows;
+return row;
+}
+};
+}
 }

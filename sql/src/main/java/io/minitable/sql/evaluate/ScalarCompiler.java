@@ -1,4 +1,5 @@
 package io.minitable.sql.evaluate;
+import java.util.Optional;
 
 import com.google.common.base.Suppliers;
 import io.minitable.engine.function.Recipes;
@@ -44,7 +45,9 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
                 strict(
                         call.arguments().getFirst(),
                         recipe -> Arithmetic.fit(Recipes.evaluate((String) recipe), call.type()));
-            case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
+            case Call call when PlanFunction.RECIPE_KEY.is(call) -> strict(call.arguments().getFirst(), recipe -> Recipes.sortKey((String) recipe));
+case Call call when PlanFunction.RECIPE_SCALE.is(call) -> strict(call.arguments().getFirst(), recipe -> (long) Recipes.evaluate((String) recipe).scale());
+case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
             case Subquery subquery -> subquery(subquery);
             default -> throw new LeftToEngine();
         };
@@ -63,7 +66,12 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
         return Numbers.isExact(scalar.type()) ? strict(scalar, ScalarCompiler::requireExact) : compile(scalar);
     }
 
-    private static Object requireExact(Object value) {
+    /** A value that is only compared with the others of its expression. */
+Computation compileSortKey(Scalar key) {
+return Optional.of(key).filter(PlanFunction.RECIPE_KEY::is).flatMap(_ -> NearlyKnown.compile(key.children().getFirst(), this)).orElseGet(() -> compile(key));
+}
+
+private static Object requireExact(Object value) {
         LeftToEngine.unless(!(value instanceof Double));
         return value;
     }

@@ -34,11 +34,13 @@ final class WindowColumn {
         private int firstPeer;
         private int afterPeers;
         private long peerGroups;
-        private Fold.@Nullable State frame;
+        private final Budget.Tally tally;
+private Fold.@Nullable State frame;
         private int frameStart;
         private int frameEnd;
 
-        Place(List<@Nullable Object[]> rows) {
+        Place(List<@Nullable Object[]> rows, Budget.Tally tally) {
+this.tally = tally;
             this.rows = rows;
         }
     }
@@ -67,11 +69,11 @@ final class WindowColumn {
                     .computeIfAbsent(Computation.keyIn(partition, row), _ -> new ArrayList<>())
                     .add(row);
         }
-        List<@Nullable Object[]> sorted = new ArrayList<>(rows.size());
+        Budget.Tally tally = query.tally();
+List<@Nullable Object[]> sorted = new ArrayList<>(rows.size());
         for (List<@Nullable Object[]> members : partitions.values()) {
             members.sort(order);
-            for (var place = new Place(members); place.row < members.size(); place.row++) {
-                query.budget().step();
+            for (var place = new Place(members, tally); place.row < members.size(); place.row++) { tally.step();
                 if (place.row == place.afterPeers) {
                     findPeers(place);
                 }
@@ -123,8 +125,8 @@ final class WindowColumn {
                 place.frameEnd = place.frameStart;
             }
             for (int after = end.applyAsInt(place); place.frameEnd < after; place.frameEnd++) {
-                query.budget().step();
-                place.frame.add(place.rows.get(place.frameEnd), query.budget());
+                place.tally.step();
+                place.frame.add(place.rows.get(place.frameEnd), place.tally);
             }
             return place.frame.result();
         };

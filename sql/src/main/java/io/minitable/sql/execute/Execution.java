@@ -110,7 +110,7 @@ final class Execution implements AutoCloseable {
         if (!inputs.holdAll()) {
             return Optional.empty();
         }
-        Optional<List<@Nullable Object[]>> rows = evaluator.run(inputs::replay, inputs.heldCells(), () -> {
+        Optional<List<@Nullable Object[]>> rows = evaluator.run(inputs::parts, inputs.heldCells(), inputs::makeRoom, () -> {
             cancellation.check();
             Thread.yield();
         });

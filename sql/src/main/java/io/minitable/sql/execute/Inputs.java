@@ -1,4 +1,9 @@
 package io.minitable.sql.execute;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentHashMap;
+import io.minitable.sql.evaluate.Cores;
+import java.util.stream.IntStream;
+import io.minitable.engine.RowReader;
 
 import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
@@ -27,25 +32,31 @@ import org.jspecify.annotations.Nullable;
  * each value, and more for long ones.
  */
 final class Inputs implements AutoCloseable {
-    private static final int BYTES_IN_A_CELL = 32;
+private static final int BYTES_IN_A_CELL = 32;
 
-    /** The heap that is set aside for a cell and for all that is computed from it. */
-    private static final int HEAP_BYTES_FOR_A_CELL = 256;
+/** What a cell takes on the heap once it is decoded. */
+private static final int HEAP_BYTES_FOR_A_CELL = 48;
 
-    /** A run may always hold this many. */
-    private static final int FREE_CELLS = 20_000;
+/** A run may always take this much of the heap. */
+private static final long FREE_BYTES = 5 << 20;
 
-    /** A larger run is quicker in the engine, which has threads. */
-    private static final int MAX_CELLS = 3_000_000;
+/** About so many rows make a part, whose groups fit a core's cache. */
+private static final int PART_ROWS = 8_192;
 
-    /** The cells that all runs may hold beyond their free ones: a quarter of the heap. */
-    private static final Semaphore HEAP =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 4 / HEAP_BYTES_FOR_A_CELL, 0, 1 << 30));
+private static final int KILOBYTE = 1 << 10;
 
-    private final Map<String, Input> inputs = new LinkedHashMap<>();
-    private long heldCells;
-    private long heldRows;
-    private int reservedCells;
+/** The kilobytes that all runs may hold beyond their free ones: a quarter of the heap. */
+private static final Semaphore HEAP = new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 4 / KILOBYTE, 0, 1 << 30));
+
+private final Map<String, Input> inputs = new LinkedHashMap<>();
+
+/** For a read and a number of keys: the offsets of the rows of each chunk, by part. */
+private final Map<Map.Entry<String, Integer>, List<int[][]>> cuts = new ConcurrentHashMap<>();
+
+private long heldCells;
+private long heldBytes;
+private long heldRows;
+private int reservedKilobytes;
 
     private record Input(Queue<Feed.Chunk> held, Feed rest) {
         Feed.@Nullable Chunk take() {
@@ -75,7 +86,7 @@ final class Inputs implements AutoCloseable {
     private boolean holdUpTo(long maxRows) {
         for (Input input : inputs.values()) {
             while (true) {
-                if (heldRows > maxRows || !reserve()) {
+                if (heldRows > maxRows || !makeRoom(0)) {
                     return false;
                 }
                 Feed.Chunk chunk = input.rest.next();
@@ -85,19 +96,22 @@ final class Inputs implements AutoCloseable {
                 input.held.add(chunk);
                 heldRows += chunk.rowCount();
                 heldCells += cellsOf(chunk);
+heldBytes += chunk instanceof Feed.Chunk.Encoded(RowBatch batch) ? batch.getSerializedSize() + (long) Integer.BYTES * batch.getRowCount() : cellsOf(chunk) * HEAP_BYTES_FOR_A_CELL;
             }
         }
         return true;
     }
 
-    private boolean reserve() {
-        int lacking = Math.clamp(heldCells - FREE_CELLS - reservedCells, 0, MAX_CELLS);
-        if (heldCells > MAX_CELLS || !HEAP.tryAcquire(lacking)) {
-            return false;
-        }
-        reservedCells += lacking;
-        return true;
-    }
+/** Whether there is room for the chunks that are held, and for so many cells that are computed from them. */
+synchronized boolean makeRoom(long computedCells) {
+long bytes = heldBytes + computedCells * HEAP_BYTES_FOR_A_CELL - FREE_BYTES;
+int lacking = Math.clamp(bytes / KILOBYTE - reservedKilobytes, 0, Integer.MAX_VALUE);
+if (lacking > 0 && !HEAP.tryAcquire(lacking)) {
+return false;
+}
+reservedKilobytes += lacking;
+return true;
+}
 
     private static long cellsOf(Feed.Chunk chunk) {
         return switch (chunk) {
@@ -121,10 +135,41 @@ final class Inputs implements AutoCloseable {
                 .map(Inputs::encoded);
     }
 
-    /** The rows that are held of a read, which can be asked for again. */
-    Rows replay(String name) {
-        return rowsOf(Objects.requireNonNull(inputs.get(name)).held.iterator());
-    }
+/** The rows that are held of a read, as {@link ReadRows#parts} gives them. */
+List<Rows> parts(String name, int keyCount) {
+Collection<Feed.Chunk> chunks = Objects.requireNonNull(inputs.get(name)).held;
+int count = (int) (chunks.stream().mapToLong(Feed.Chunk::rowCount).sum() / PART_ROWS);
+if (count < 2 || !chunks.stream().allMatch(Feed.Chunk.Encoded.class::isInstance)) {
+return List.of(rowsOf(chunks.iterator()));
+} else if (keyCount == 0) {
+return chunks.stream().map(chunk -> rowsOf(List.of(chunk).iterator())).toList();
+}
+List<RowReader> batches = chunks.stream().map(chunk -> new RowReader(encoded(chunk))).toList();
+List<int[][]> offsets = cuts.computeIfAbsent(Map.entry(name, keyCount), _ -> Cores.map(batches, batch -> batch.offsetsByKey(keyCount, count)));
+return IntStream.range(0, count).mapToObj(part -> part(batches, offsets, part)).toList();
+}
+
+private static Rows part(List<RowReader> batches, List<int[][]> offsets, int part) {
+return new Rows() {
+private int batch = -1;
+private int row;
+private int[] starts = new int[0];
+private RowReader reader = batches.getFirst();
+
+@Override
+public @Nullable Object @Nullable [] next() {
+while (row == starts.length) {
+if (batch + 1 == batches.size()) {
+return null;
+}
+starts = offsets.get(++batch)[part];
+reader = batches.get(batch).rewound();
+row = 0;
+}
+return reader.at(starts[row++]);
+}
+};
+}
 
     /** The rows of a read, once. */
     Rows stream(String name) {
@@ -164,9 +209,7 @@ final class Inputs implements AutoCloseable {
         return converted;
     }
 
-    private void release() {
-        HEAP.release(reservedCells);
-        reservedCells = 0;
+    private synchronized void release() { cuts.clear(); HEAP.release(reservedKilobytes); reservedKilobytes = 0;
     }
 
     @Override

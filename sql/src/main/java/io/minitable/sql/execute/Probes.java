@@ -11,13 +11,15 @@ import java.util.Optional;
 final class Probes {
     private Probes() {}
 
-    /** A sample of all the rows does the same work as any other, but has nothing to refuse. */
+    /** A sample of all the rows does the same work as any other, up to the probe that would refuse, and is then answered. */
     static void run(Relation finalQuery, PreparedQuery query, Execution execution) {
         for (Probe probe : Probe.allIn(finalQuery)) {
             Optional<Refusal> refusal = judge(probe, query, execution);
-            if (refusal.isPresent() && !query.isExact()) {
-                throw refusal.get().error();
-            }
+            if (refusal.isPresent() && query.isExact()) {
+return;
+} else if (refusal.isPresent()) {
+throw refusal.get().error();
+}
         }
     }
 
