@@ -327,3 +327,9 @@ select count(*), sum(case when status < 0 then (select sum(1 / (id - id)) from m
 -- The least integers modulo -1.
 select id, (id - id - 9223372036854775807 - 1) % -1, (id - id - 2147483647 - 1) % (id - id - 1), b % nullif(s, 0) from mixed order by 1
 select count(*) from mixed where (id - id - 9223372036854775807 - 1) % (id - id - 1) = 0
+-- Top lists whose rounds leave groups out.
+select host, count(*), round(avg(bytes)) a from docs group by 1 having count(*) >= 4 order by a desc, host limit 3
+select bytes % 301, 100.0 * count(*) filter (where status >= 400) / count(*) from docs group by 1 having count(*) > 5 order by 2 desc, 1 limit 2
+select bytes % 301, sum(bytes) / nullif(sum(status - 250), 0) from docs group by 1 order by 2, 1 limit 2
+select host, coalesce(sum(bytes), 0), count(distinct lang) from docs group by 1 having count(*) > 2 order by 2 desc, 1 limit 2
+select host, count(distinct bytes) from docs group by 1 order by 2 desc, 1 limit 2

@@ -131,19 +131,19 @@ enum CellType {
     }
 
     private static BigDecimal decimal(CodedInputStream in) throws IOException {
-int scale = in.readSInt32();
-int length = in.readRawVarint32();
-if (length > Long.BYTES) {
-return new BigDecimal(new BigInteger(in.readRawBytes(length)), scale);
-}
-long unscaled = in.readRawByte();
-for (int i = 1; i < length; i++) {
-unscaled = unscaled << Byte.SIZE | Byte.toUnsignedLong(in.readRawByte());
-}
-return BigDecimal.valueOf(unscaled, scale);
-}
+        int scale = in.readSInt32();
+        int length = in.readRawVarint32();
+        if (length > Long.BYTES) {
+            return new BigDecimal(new BigInteger(in.readRawBytes(length)), scale);
+        }
+        long unscaled = in.readRawByte();
+        for (int i = 1; i < length; i++) {
+            unscaled = unscaled << Byte.SIZE | Byte.toUnsignedLong(in.readRawByte());
+        }
+        return BigDecimal.valueOf(unscaled, scale);
+    }
 
-/** Text may also be given as its UTF-8 bytes. */
+    /** Text may also be given as its UTF-8 bytes. */
     void append(DuckDBAppender appender, Object raw) throws SQLException {
         switch (this) {
             case BOOLEAN -> appender.append((boolean) raw);

@@ -85,7 +85,8 @@ final class JavaValues {
         if (Math.abs(micros) == INFINITE_MICROS) {
             return micros > 0 ? LocalDateTime.MAX : LocalDateTime.MIN;
         }
-        return LocalDateTime.ofEpochSecond(Math.floorDiv(micros, 1_000_000), Math.floorMod(micros, 1_000_000) * 1_000, ZoneOffset.UTC);
+        return LocalDateTime.ofEpochSecond(
+                Math.floorDiv(micros, 1_000_000), Math.floorMod(micros, 1_000_000) * 1_000, ZoneOffset.UTC);
     }
 
     private static Instant instant(long micros) {

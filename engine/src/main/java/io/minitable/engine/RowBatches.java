@@ -23,13 +23,13 @@ public final class RowBatches {
     }
 
     private static List<@Nullable Object[]> rows(RowBatch batch, boolean hasLists) {
-var reader = new RowReader(batch, CellType.of(batch.getTypesList()), hasLists);
-List<@Nullable Object[]> rows = new ArrayList<>(batch.getRowCount());
-while (rows.size() < batch.getRowCount()) {
-rows.add(reader.next());
-}
-return rows;
-}
+        var reader = new BatchReader(batch, CellType.of(batch.getTypesList()), hasLists);
+        List<@Nullable Object[]> rows = new ArrayList<>(batch.getRowCount());
+        while (rows.size() < batch.getRowCount()) {
+            rows.add(reader.next());
+        }
+        return rows;
+    }
 
     /** A batch of the given DuckDB types. A TIMESTAMP may also be given as an Instant. */
     public static RowBatch of(List<String> types, Iterable<@Nullable Object[]> rows) {

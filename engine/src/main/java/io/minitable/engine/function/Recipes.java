@@ -36,11 +36,11 @@ public final class Recipes {
     }
 
     /** A text that is equal and sorts as the value does. */
-public static String sortKey(String recipe) {
-return SortKeys.of(evaluate(recipe));
-}
+    public static String sortKey(String recipe) {
+        return SortKeys.of(evaluate(recipe));
+    }
 
-private BigDecimal apply(String word) {
+    private BigDecimal apply(String word) {
         return switch (word) {
             case "negate" -> stack.pop().negate();
             case "abs" -> stack.pop().abs();

@@ -112,6 +112,27 @@ public final class Recipe {
         return Optional.of(Scalars.call(operator, exact, constant));
     }
 
+    /** The expression that a recipe of products and quotients stands for, with floating numerics in place of their digits. */
+    public static Optional<Scalar> plainValue(Scalar recipe) {
+        List<Scalar> parts = partsOf(recipe);
+        if (parts.size() == 3
+                && parts.getLast() instanceof Constant(String word, var _)
+                && (word.equals("*") || word.equals("/"))) {
+            return plainValue(parts.getFirst())
+                    .flatMap(first -> plainValue(parts.get(1))
+                            .map(last -> new Call(word, List.of(first, last), SqlType.FLOATING_NUMERIC)));
+        }
+        return operandOf(recipe);
+    }
+
+    /** Whether the choice is one that {@link Decisions} made for a rounding, whose last branch is the rounding as it was written. */
+    public static boolean isRounding(Call choice) {
+        Scalar test = choice.arguments().getFirst();
+        return choice.arguments().size() == 3
+                && !test.children().isEmpty()
+                && PlanFunction.ROUNDING_GAP.is(test.children().getFirst());
+    }
+
     /** A text that is equal and sorts as the value does. */
     static Scalar keyOf(Scalar recipe) {
         return PlanFunction.RECIPE_KEY.call(SqlType.TEXT, recipe);

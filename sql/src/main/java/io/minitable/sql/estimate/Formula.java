@@ -79,6 +79,11 @@ public enum Formula {
                 || (scalar instanceof Call call && call.name().startsWith(PREFIX));
     }
 
+    /** Whether it estimates a distinct count. Its arguments are the fraction and then the components of {@link Frequencies}. */
+    public static boolean isDistinctEstimate(Scalar scalar) {
+        return scalar instanceof Scalar.Raw raw && raw.template().startsWith(DISTINCT.nameOf(Side.ESTIMATE) + "(");
+    }
+
     /** A {@code double precision}, which is NULL for an open side. */
     Scalar call(Side side, Scalar fraction, List<Scalar> inputs) {
         List<Scalar> arguments =

@@ -69,7 +69,7 @@ final class Conversions {
     }
 
     /** The engine's rules for halves differ from function to function. */
-    static double nearest(double value) {
+    private static double nearest(double value) {
         double nearest = Math.rint(value);
         LeftToEngine.unless(Math.abs(value - nearest) != 0.5);
         return nearest;

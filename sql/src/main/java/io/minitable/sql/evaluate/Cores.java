@@ -1,16 +1,17 @@
 package io.minitable.sql.evaluate;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.IntStream;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
 import java.util.Optional;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.common.base.Throwables;
-
-import java.util.function.Function;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares work among the idle cores. The caller takes part, and waits only for items that another thread has begun. So calls can be nested,
@@ -27,7 +28,7 @@ public final class Cores {
         var results = new AtomicReferenceArray<R>(items.size());
         var next = new AtomicInteger();
         var unfinished = new CountDownLatch(items.size());
-        var failure = new AtomicReference<Throwable>();
+        var failure = new AtomicReference<@Nullable Throwable>();
         Runnable worker = () -> {
             for (int item = next.getAndIncrement(); item < items.size(); item = next.getAndIncrement()) {
                 try {
@@ -41,7 +42,9 @@ public final class Cores {
                 }
             }
         };
-        for (int helpers = Math.min(items.size() - 1, ForkJoinPool.getCommonPoolParallelism()); helpers > 0; helpers--) {
+        for (int helpers = Math.min(items.size() - 1, ForkJoinPool.getCommonPoolParallelism());
+                helpers > 0;
+                helpers--) {
             ForkJoinPool.commonPool().execute(worker);
         }
         worker.run();

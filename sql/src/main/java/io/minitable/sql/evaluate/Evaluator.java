@@ -1,11 +1,8 @@
 package io.minitable.sql.evaluate;
-import java.util.function.LongPredicate;
 
-import com.google.common.collect.Ordering;
 import com.google.common.math.LongMath;
 import io.minitable.core.MinitableException;
 import io.minitable.sql.syntax.Query.SetOperator;
-import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -17,14 +14,11 @@ import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,32 +64,32 @@ public final class Evaluator {
         };
     }
 
-/** The rows of a listing, as the reads give them. */
-public Rows stream(Function<String, Rows> readsByName) {
-reads = (name, _) -> List.of(readsByName.apply(name));
-return root.get();
-}
+    /** The rows of a listing, as the reads give them. */
+    public Rows stream(Function<String, Rows> readsByName) {
+        reads = (name, _) -> List.of(readsByName.apply(name));
+        return root.get();
+    }
 
-/**
- * All the rows, or empty if the engine has to compute them after all.
- *
- * @param inputCells the size of all the reads, to which memory and time are held in proportion
- * @param heap says whether the run may hold so many cells
- * @param pause is called every few thousand rows. If it fails with an SQL error, the result is empty.
- */
-public Optional<List<@Nullable Object[]>> run(ReadRows rows, long inputCells, LongPredicate heap, Runnable pause) {
-reads = rows;
-budget = new Budget(inputCells, heap, pause);
-try {
-return Optional.of(hold(root.get()));
-} catch (LeftToEngine | ArithmeticException | MinitableException | StackOverflowError notOrdinary) {
-return Optional.empty();
-}
-}
+    /**
+     * All the rows, or empty if the engine has to compute them after all.
+     *
+     * @param inputCells the size of all the reads, to which memory and time are held in proportion
+     * @param heap says whether the run may hold so many cells
+     * @param pause is called every few thousand rows. If it fails with an SQL error, the result is empty.
+     */
+    public Optional<List<@Nullable Object[]>> run(ReadRows rows, long inputCells, LongPredicate heap, Runnable pause) {
+        reads = rows;
+        budget = new Budget(inputCells, heap, pause);
+        try {
+            return Optional.of(hold(root.get()));
+        } catch (LeftToEngine | ArithmeticException | MinitableException | StackOverflowError notOrdinary) {
+            return Optional.empty();
+        }
+    }
 
-Budget.Tally tally() {
-return budget.new Tally();
-}
+    Budget.Tally tally() {
+        return budget.new Tally();
+    }
 
     Budget budget() {
         return budget;
@@ -109,58 +103,59 @@ return budget.new Tally();
         return new ScalarCompiler(this, input.columns());
     }
 
-List<@Nullable Object[]> hold(Rows rows) {
-List<List<@Nullable Object[]>> parts = Parts.reduce(rows, part -> {
-Budget.Tally tally = tally();
-return part.map(row -> {
-tally.hold(row.length + 1);
-return row;
-}).toList();
-});
-List<@Nullable Object[]> held = parts.getFirst();
-parts.subList(1, parts.size()).forEach(held::addAll);
-return held;
-}
+    List<@Nullable Object[]> hold(Rows rows) {
+        List<List<@Nullable Object[]>> parts = Parts.reduce(rows, part -> {
+            Budget.Tally tally = tally();
+            return part.map(row -> {
+                        tally.hold(row.length + 1);
+                        return row;
+                    })
+                    .toList();
+        });
+        List<@Nullable Object[]> held = parts.getFirst();
+        parts.subList(1, parts.size()).forEach(held::addAll);
+        return held;
+    }
 
-Supplier<Rows> compile(Relation relation) {
-return compile(relation, 0);
-}
+    Supplier<Rows> compile(Relation relation) {
+        return compile(relation, 0);
+    }
 
-/** If the rows come from a read, those that agree in so many of its first columns are in one part. */
-Supplier<Rows> compile(Relation relation, int keyCount) {
-return switch (relation) {
-case Relation.Raw read -> read(read, keyCount);
-case Values values -> values(values);
-case Filter filter -> filter(filter, keyCount);
-case Project project -> project(project, keyCount);
-case Aggregation aggregation when aggregation.groupingSets().isEmpty() -> new Grouping(this, aggregation);
-case Windowing windowing -> window(windowing);
-case Relation.Join join -> new HashJoin(this, join);
-case SetOperation set when set.operator() == SetOperator.UNION && set.all() -> concatenate(set);
-case Sort sort -> new Sorting(this, sort, Long.MAX_VALUE);
-case Limit limit -> limit(limit);
-default -> throw new LeftToEngine();
-};
-}
+    /** If the rows come from a read, those that agree in so many of its first columns are in one part. */
+    Supplier<Rows> compile(Relation relation, int keyCount) {
+        return switch (relation) {
+            case Relation.Raw read -> read(read, keyCount);
+            case Values values -> values(values);
+            case Filter filter -> filter(filter, keyCount);
+            case Project project -> project(project, keyCount);
+            case Aggregation aggregation when aggregation.groupingSets().isEmpty() -> new Grouping(this, aggregation);
+            case Windowing windowing -> window(windowing);
+            case Relation.Join join -> new HashJoin(this, join);
+            case SetOperation set when set.operator() == SetOperator.UNION && set.all() -> concatenate(set);
+            case Sort sort -> new Sorting(this, sort, Long.MAX_VALUE);
+            case Limit limit -> limit(limit);
+            default -> throw new LeftToEngine();
+        };
+    }
 
-private Supplier<Rows> read(Relation.Raw read, int keyCount) {
-SqlType[] types = read.columns().stream().map(Scalar::type).toArray(SqlType[]::new);
-LeftToEngine.unless(Arrays.stream(types).noneMatch(type -> type.kind().isArray()));
-if (isListing) {
-return () -> Parts.of(reads.parts(read.sql(), 0));
-}
-return () -> Parts.each(Parts.of(reads.parts(read.sql(), keyCount)), part -> {
-Budget.Tally tally = tally();
-return part.map(row -> {
-tally.step();
-@Nullable Object[] values = new Object[types.length];
-for (int i = 0; i < values.length; i++) {
-values[i] = Operands.of(row[i], types[i]);
-}
-return values;
-});
-});
-}
+    private Supplier<Rows> read(Relation.Raw read, int keyCount) {
+        SqlType[] types = read.columns().stream().map(Scalar::type).toArray(SqlType[]::new);
+        LeftToEngine.unless(Arrays.stream(types).noneMatch(type -> type.kind().isArray()));
+        if (isListing) {
+            return () -> Parts.of(reads.parts(read.sql(), 0));
+        }
+        return () -> Parts.each(Parts.of(reads.parts(read.sql(), keyCount)), part -> {
+            Budget.Tally tally = tally();
+            return part.map(row -> {
+                tally.step();
+                @Nullable Object[] values = new Object[types.length];
+                for (int i = 0; i < values.length; i++) {
+                    values[i] = Operands.of(row[i], types[i]);
+                }
+                return values;
+            });
+        });
+    }
 
     private Supplier<Rows> values(Values values) {
         var scalars = new ScalarCompiler(this, List.of());
@@ -170,15 +165,20 @@ return values;
                 .iterator());
     }
 
-    private Supplier<Rows> filter(Filter filter, int keyCount) { Supplier<Rows> input = compile(filter.input(), keyCount);
+    private Supplier<Rows> filter(Filter filter, int keyCount) {
+        Supplier<Rows> input = compile(filter.input(), keyCount);
         Computation condition = over(filter.input()).compile(filter.condition());
-        return () -> Parts.each(input.get(), rows -> () -> { var row = rows.next();
-                while (row != null && !condition.holdsIn(row)) {
-                    row = rows.next();
-                }
-                return row; }); }
+        return () -> Parts.each(input.get(), rows -> () -> {
+            var row = rows.next();
+            while (row != null && !condition.holdsIn(row)) {
+                row = rows.next();
+            }
+            return row;
+        });
+    }
 
-    private Supplier<Rows> project(Project project, int keyCount) { Supplier<Rows> input = compile(project.input(), keyCount);
+    private Supplier<Rows> project(Project project, int keyCount) {
+        Supplier<Rows> input = compile(project.input(), keyCount);
         Computation[] values = over(project.input()).compile(project.scalars());
         return () -> input.get().map(row -> Computation.valuesIn(values, row));
     }

@@ -76,22 +76,25 @@ record Fold(Kind kind, Computation argument, @Nullable Computation filter, boole
                 tally.hold(2);
             }
             count++;
-include(value);
-}
+            include(value);
+        }
 
-/** Takes in other rows of an aggregate that is not distinct. */
-void merge(State other) {
-count += other.count;
-if (other.total != null) {
-include(other.total);
-}
-}
+        /** Takes in other rows of an aggregate that is not distinct. */
+        void merge(State other) {
+            count += other.count;
+            if (other.total != null) {
+                include(other.total);
+            }
+        }
 
-private void include(Object value) {
-total = switch (fold.kind) {
+        private void include(Object value) {
+            total = switch (fold.kind) {
                 case COUNT -> null;
                 case SUM, AVERAGE ->
-                    total == null && (value instanceof Long || value instanceof BigDecimal) ? value : Arithmetic.add(total == null ? 0L : total, value instanceof Float real ? (double) real : value);
+                    total == null && (value instanceof Long || value instanceof BigDecimal)
+                            ? value
+                            : Arithmetic.add(
+                                    total == null ? 0L : total, value instanceof Float real ? (double) real : value);
                 case MIN -> total == null || Operands.compare(value, total) < 0 ? value : total;
                 case MAX -> total == null || Operands.compare(value, total) > 0 ? value : total;
                 case ANY -> total == null ? value : total;

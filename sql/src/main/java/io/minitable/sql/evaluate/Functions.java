@@ -45,7 +45,7 @@ final class Functions {
             case "floor" -> cut(call, scalars, RoundingMode.FLOOR, Math::floor);
             case "ceil" -> cut(call, scalars, RoundingMode.CEILING, Math::ceil);
             case "round" ->
-                cut(call, scalars, RoundingMode.HALF_UP, type.is(PgType.FLOAT8) ? Math::rint : Conversions::nearest);
+                cut(call, scalars, RoundingMode.HALF_UP, type.is(PgType.FLOAT8) ? Math::rint : Functions::halfAway);
             case "trunc" ->
                 cut(call, scalars, RoundingMode.DOWN, real -> real < 0 ? Math.ceil(real) : Math.floor(real));
             case "pow" ->
@@ -66,9 +66,9 @@ final class Functions {
                 && other instanceof String tail
                 && head.length() + tail.length() <= MAX_CHARACTERS) {
             int cells = tail.length() / CHARACTERS_IN_A_CELL + head.length() / CHARACTERS_IN_A_CELL;
-if (cells > 0) {
-query.budget().charge(cells, 1);
-}
+            if (cells > 0) {
+                query.budget().charge(cells, 1);
+            }
             return head.concat(tail);
         }
         throw new LeftToEngine();
@@ -91,6 +91,10 @@ query.budget().charge(cells, 1);
         }
         LeftToEngine.unless(Arithmetic.isDouble(type) || Arithmetic.isReal(one, other));
         return Arithmetic.divide(one, other);
+    }
+
+    private static double halfAway(double value) {
+        return Math.abs(value - Math.rint(value)) == 0.5 ? value + Math.copySign(0.5, value) : Math.rint(value);
     }
 
     private static Object shift(Object value, Object count) {

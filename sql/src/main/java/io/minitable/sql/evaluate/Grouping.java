@@ -1,19 +1,19 @@
 package io.minitable.sql.evaluate;
-import io.minitable.sql.tree.Relation.Aggregation;
+
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
-import io.minitable.sql.rewrite.Trees;
-
-import io.minitable.sql.tree.Relation.Filter;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an aggregation. The merge of a large read has the read cut by its keys, so that each part's groups fit a core's cache,
@@ -64,15 +64,24 @@ final class Grouping implements Supplier<Rows> {
         this.isCutByKeys = keyCount > 0;
         this.input = query.compile(aggregation.input(), keyCount);
         this.keys = scalars.compile(values);
-        this.folds = aggregation.aggregates().stream().map(aggregate -> Fold.compile(aggregate.value(), scalars)).toArray(Fold[]::new);
+        this.folds = aggregation.aggregates().stream()
+                .map(aggregate -> Fold.compile(aggregate.value(), scalars))
+                .toArray(Fold[]::new);
     }
 
     /** How many of a read's first columns are among the keys, if the rows are those of a read. */
     private static int leadingKeys(Relation rows, List<Scalar> keys) {
         return switch (rows) {
-            case Relation.Raw read -> (int) read.columns().stream().takeWhile(keys::contains).count();
+            case Relation.Raw read ->
+                (int) read.columns().stream().takeWhile(keys::contains).count();
             case Filter filter -> leadingKeys(filter.input(), keys);
-            case Project project -> leadingKeys(project.input(), keys.stream().map(key -> Trees.definitions(project.bindings()).getOrDefault(key, key)).toList());
+            case Project project ->
+                leadingKeys(
+                        project.input(),
+                        keys.stream()
+                                .map(key ->
+                                        Trees.definitions(project.bindings()).getOrDefault(key, key))
+                                .toList());
             default -> 0;
         };
     }
@@ -81,16 +90,18 @@ final class Grouping implements Supplier<Rows> {
     public Rows get() {
         Rows rows = input.get();
         if (isCutByKeys || Parts.in(rows).size() == 1 || Stream.of(folds).anyMatch(Fold::isDistinct)) {
-            return Parts.each(isCutByKeys ? rows : rows::next, part -> {
-                Budget.Tally tally = query.tally();
-                return finished(groupsOf(part, tally), tally);
-            });
+            return isCutByKeys ? Parts.each(rows, this::grouped) : grouped(rows);
         }
         Map<@Nullable Object, Group> all = new LinkedHashMap<>();
         for (Map<@Nullable Object, Group> groups : Parts.reduce(rows, part -> groupsOf(part, query.tally()))) {
             groups.forEach((key, group) -> all.merge(key, group, Group::merge));
         }
         return finished(all, query.tally());
+    }
+
+    private Rows grouped(Rows rows) {
+        Budget.Tally tally = query.tally();
+        return finished(groupsOf(rows, tally), tally);
     }
 
     private Map<@Nullable Object, Group> groupsOf(Rows rows, Budget.Tally tally) {

@@ -1,5 +1,4 @@
 package io.minitable.sql.evaluate;
-import java.util.function.Consumer;
 
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
@@ -13,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,41 +76,41 @@ final class HashJoin implements Supplier<Rows> {
             byKey.computeIfAbsent(Computation.keyIn(rightKeys, rights.get(i)), _ -> new ArrayList<>(1))
                     .add(i);
         }
-if (!join.kind().keepsRight()) {
-return Parts.each(left.get(), lefts -> joined(lefts, rights, byKey));
-}
-return joined(left.get(), rights, byKey);
-}
+        if (!join.kind().keepsRight()) {
+            return Parts.each(left.get(), lefts -> joined(lefts, rights, byKey));
+        }
+        return joined(left.get(), rights, byKey);
+    }
 
-private Rows joined(Rows lefts, List<@Nullable Object[]> rights, Map<@Nullable Object, List<Integer>> byKey) {
-Budget.Tally tally = query.tally();
-List<@Nullable Object[]> joined = new ArrayList<>();
-Consumer<@Nullable Object[]> emit = row -> {
-tally.hold(width + 1);
-joined.add(row);
-};
-var matched = new BitSet();
-for (var row = lefts.next(); row != null; row = lefts.next()) {
-int before = joined.size();
-for (int candidate : byKey.getOrDefault(Computation.keyIn(leftKeys, row), List.of())) {
-tally.step();
-var pair = paired(row, rights.get(candidate));
-if (condition.holdsIn(pair)) {
-matched.set(candidate);
-emit.accept(pair);
-}
-}
-if (joined.size() == before && join.kind().keepsLeft()) {
-emit.accept(Arrays.copyOf(row, width));
-}
-}
-for (int i = 0; i < rights.size() && join.kind().keepsRight(); i++) {
-if (!matched.get(i)) {
-emit.accept(paired(new Object[0], rights.get(i)));
-}
-}
-return Rows.of(joined.iterator());
-}
+    private Rows joined(Rows lefts, List<@Nullable Object[]> rights, Map<@Nullable Object, List<Integer>> byKey) {
+        Budget.Tally tally = query.tally();
+        List<@Nullable Object[]> joined = new ArrayList<>();
+        Consumer<@Nullable Object[]> emit = row -> {
+            tally.hold(width + 1);
+            joined.add(row);
+        };
+        var matched = new BitSet();
+        for (var row = lefts.next(); row != null; row = lefts.next()) {
+            int before = joined.size();
+            for (int candidate : byKey.getOrDefault(Computation.keyIn(leftKeys, row), List.of())) {
+                tally.step();
+                var pair = paired(row, rights.get(candidate));
+                if (condition.holdsIn(pair)) {
+                    matched.set(candidate);
+                    emit.accept(pair);
+                }
+            }
+            if (joined.size() == before && join.kind().keepsLeft()) {
+                emit.accept(Arrays.copyOf(row, width));
+            }
+        }
+        for (int i = 0; i < rights.size() && join.kind().keepsRight(); i++) {
+            if (!matched.get(i)) {
+                emit.accept(paired(new Object[0], rights.get(i)));
+            }
+        }
+        return Rows.of(joined.iterator());
+    }
 
     private @Nullable Object[] paired(@Nullable Object[] leftRow, @Nullable Object[] rightRow) {
         @Nullable Object[] pair = Arrays.copyOf(leftRow, width);

@@ -36,8 +36,8 @@ final class Operands {
         if (one instanceof Long whole && other instanceof Long otherWhole) {
             return Long.compare(whole, otherWhole);
         } else if (one instanceof NearlyKnown quotient) {
-return quotient.compareTo((NearlyKnown) other);
-} else if (one instanceof Number number && other instanceof Number otherNumber) {
+            return quotient.compareTo((NearlyKnown) other);
+        } else if (one instanceof Number number && other instanceof Number otherNumber) {
             if (one instanceof Double || other instanceof Double) {
                 return ValueOrder.compare(number.doubleValue(), otherNumber.doubleValue());
             }

@@ -1,9 +1,9 @@
 package io.minitable.sql.evaluate;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that fall into parts, which can be computed side by side. Read as one, they come part after part. */
 final class Parts implements Rows {
@@ -25,7 +25,9 @@ final class Parts implements Rows {
     /** The rows that an operator makes of each part. It is applied only when its part is first read, on that thread. */
     static Rows each(Rows rows, UnaryOperator<Rows> operator) {
         return rows instanceof Parts split
-                ? new Parts(split.parts.stream().map(part -> Rows.later(() -> operator.apply(part))).toList())
+                ? new Parts(split.parts.stream()
+                        .map(part -> Rows.later(() -> operator.apply(part)))
+                        .toList())
                 : operator.apply(rows);
     }
 

@@ -1,4 +1,5 @@
 package io.minitable.sql.evaluate;
+
 import java.util.List;
 
 /** The rows of a query's reads, in the engine's forms. Each call starts anew. */

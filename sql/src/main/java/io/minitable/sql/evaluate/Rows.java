@@ -1,11 +1,11 @@
 package io.minitable.sql.evaluate;
-import java.util.function.Supplier;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,18 +55,18 @@ public interface Rows {
         Stream.generate(this::next).takeWhile(Objects::nonNull).forEach(_ -> {});
     }
 
-/** Rows that are made when the first is asked for, and let go of after the last. */
-static Rows later(Supplier<Rows> maker) {
-return new Rows() {
-private @Nullable Rows rows;
+    /** Rows that are made when the first is asked for, and let go of after the last. */
+    static Rows later(Supplier<Rows> maker) {
+        return new Rows() {
+            private @Nullable Rows rows;
 
-@Override
-public @Nullable Object @Nullable [] next() {
-rows = rows == null ? maker.get() : rows;
-var row = rows.next();
-rows = row == null ? () -> null : rows;
-return row;
-}
-};
-}
+            @Override
+            public @Nullable Object @Nullable [] next() {
+                rows = rows == null ? maker.get() : rows;
+                var row = rows.next();
+                rows = row == null ? () -> null : rows;
+                return row;
+            }
+        };
+    }
 }

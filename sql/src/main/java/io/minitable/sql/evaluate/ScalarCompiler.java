@@ -1,5 +1,4 @@
 package io.minitable.sql.evaluate;
-import java.util.Optional;
 
 import com.google.common.base.Suppliers;
 import io.minitable.engine.function.Recipes;
@@ -15,6 +14,7 @@ import io.minitable.sql.value.PgType;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
@@ -45,9 +45,14 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
                 strict(
                         call.arguments().getFirst(),
                         recipe -> Arithmetic.fit(Recipes.evaluate((String) recipe), call.type()));
-            case Call call when PlanFunction.RECIPE_KEY.is(call) -> strict(call.arguments().getFirst(), recipe -> Recipes.sortKey((String) recipe));
-case Call call when PlanFunction.RECIPE_SCALE.is(call) -> strict(call.arguments().getFirst(), recipe -> (long) Recipes.evaluate((String) recipe).scale());
-case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
+            case Call call
+            when PlanFunction.RECIPE_KEY.is(call) ->
+                strict(call.arguments().getFirst(), recipe -> Recipes.sortKey((String) recipe));
+            case Call call
+            when PlanFunction.RECIPE_SCALE.is(call) ->
+                strict(call.arguments().getFirst(), recipe ->
+                        (long) Recipes.evaluate((String) recipe).scale());
+            case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
             case Subquery subquery -> subquery(subquery);
             default -> throw new LeftToEngine();
         };
@@ -67,11 +72,14 @@ case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(()
     }
 
     /** A value that is only compared with the others of its expression. */
-Computation compileSortKey(Scalar key) {
-return Optional.of(key).filter(PlanFunction.RECIPE_KEY::is).flatMap(_ -> NearlyKnown.compile(key.children().getFirst(), this)).orElseGet(() -> compile(key));
-}
+    Computation compileSortKey(Scalar key) {
+        return Optional.of(key)
+                .filter(PlanFunction.RECIPE_KEY::is)
+                .flatMap(_ -> NearlyKnown.compile(key.children().getFirst(), this))
+                .orElseGet(() -> compile(key));
+    }
 
-private static Object requireExact(Object value) {
+    private static Object requireExact(Object value) {
         LeftToEngine.unless(!(value instanceof Double));
         return value;
     }

@@ -1,13 +1,14 @@
 package io.minitable.sql.evaluate;
+
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.minitable.sql.tree.Relation.Sort;
-import io.minitable.sql.tree.SortKey;
 import java.util.function.Supplier;
-import io.minitable.sql.tree.Scalar.Variable;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts rows, or selects the first of them from each part as they pass. Each key is computed once. */
 final class Sorting implements Supplier<Rows> {

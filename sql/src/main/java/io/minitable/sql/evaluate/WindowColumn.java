@@ -35,12 +35,12 @@ final class WindowColumn {
         private int afterPeers;
         private long peerGroups;
         private final Budget.Tally tally;
-private Fold.@Nullable State frame;
+        private Fold.@Nullable State frame;
         private int frameStart;
         private int frameEnd;
 
         Place(List<@Nullable Object[]> rows, Budget.Tally tally) {
-this.tally = tally;
+            this.tally = tally;
             this.rows = rows;
         }
     }
@@ -70,10 +70,11 @@ this.tally = tally;
                     .add(row);
         }
         Budget.Tally tally = query.tally();
-List<@Nullable Object[]> sorted = new ArrayList<>(rows.size());
+        List<@Nullable Object[]> sorted = new ArrayList<>(rows.size());
         for (List<@Nullable Object[]> members : partitions.values()) {
             members.sort(order);
-            for (var place = new Place(members, tally); place.row < members.size(); place.row++) { tally.step();
+            for (var place = new Place(members, tally); place.row < members.size(); place.row++) {
+                tally.step();
                 if (place.row == place.afterPeers) {
                     findPeers(place);
                 }

@@ -110,10 +110,11 @@ final class Execution implements AutoCloseable {
         if (!inputs.holdAll()) {
             return Optional.empty();
         }
-        Optional<List<@Nullable Object[]>> rows = evaluator.run(inputs::parts, inputs.heldCells(), inputs::makeRoom, () -> {
-            cancellation.check();
-            Thread.yield();
-        });
+        Optional<List<@Nullable Object[]>> rows =
+                evaluator.run(inputs::parts, inputs.heldCells(), inputs::makeRoom, () -> {
+                    cancellation.check();
+                    Thread.yield();
+                });
         cancellation.check();
         return rows.map(all -> Rows.of(all.iterator()));
     }

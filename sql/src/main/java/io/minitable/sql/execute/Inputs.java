@@ -1,20 +1,18 @@
 package io.minitable.sql.execute;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import io.minitable.sql.evaluate.Cores;
-import java.util.stream.IntStream;
-import io.minitable.engine.RowReader;
 
 import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
+import io.minitable.engine.BatchReader;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.evaluate.Cores;
 import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,8 +20,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,31 +32,32 @@ import org.jspecify.annotations.Nullable;
  * each value, and more for long ones.
  */
 final class Inputs implements AutoCloseable {
-private static final int BYTES_IN_A_CELL = 32;
+    private static final int BYTES_IN_A_CELL = 32;
 
-/** What a cell takes on the heap once it is decoded. */
-private static final int HEAP_BYTES_FOR_A_CELL = 48;
+    /** What a cell takes on the heap once it is decoded. */
+    private static final int HEAP_BYTES_FOR_A_CELL = 48;
 
-/** A run may always take this much of the heap. */
-private static final long FREE_BYTES = 5 << 20;
+    /** A run may always take this much of the heap. */
+    private static final long FREE_BYTES = 5 << 20;
 
-/** About so many rows make a part, whose groups fit a core's cache. */
-private static final int PART_ROWS = 8_192;
+    /** About so many rows make a part, whose groups fit a core's cache. */
+    private static final int PART_ROWS = 8_192;
 
-private static final int KILOBYTE = 1 << 10;
+    private static final int KILOBYTE = 1 << 10;
 
-/** The kilobytes that all runs may hold beyond their free ones: a quarter of the heap. */
-private static final Semaphore HEAP = new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 4 / KILOBYTE, 0, 1 << 30));
+    /** The kilobytes that all runs may hold beyond their free ones: a quarter of the heap. */
+    private static final Semaphore HEAP =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 4 / KILOBYTE, 0, 1 << 30));
 
-private final Map<String, Input> inputs = new LinkedHashMap<>();
+    private final Map<String, Input> inputs = new LinkedHashMap<>();
 
-/** For a read and a number of keys: the offsets of the rows of each chunk, by part. */
-private final Map<Map.Entry<String, Integer>, List<int[][]>> cuts = new ConcurrentHashMap<>();
+    /** For a read and a number of keys: the offsets of the rows of each chunk, by part. */
+    private final Map<Map.Entry<String, Integer>, List<int[][]>> cuts = new ConcurrentHashMap<>();
 
-private long heldCells;
-private long heldBytes;
-private long heldRows;
-private int reservedKilobytes;
+    private long heldCells;
+    private long heldBytes;
+    private long heldRows;
+    private int reservedKilobytes;
 
     private record Input(Queue<Feed.Chunk> held, Feed rest) {
         Feed.@Nullable Chunk take() {
@@ -96,22 +97,24 @@ private int reservedKilobytes;
                 input.held.add(chunk);
                 heldRows += chunk.rowCount();
                 heldCells += cellsOf(chunk);
-heldBytes += chunk instanceof Feed.Chunk.Encoded(RowBatch batch) ? batch.getSerializedSize() + (long) Integer.BYTES * batch.getRowCount() : cellsOf(chunk) * HEAP_BYTES_FOR_A_CELL;
+                heldBytes += chunk instanceof Feed.Chunk.Encoded(RowBatch batch)
+                        ? batch.getSerializedSize() + (long) Integer.BYTES * batch.getRowCount()
+                        : cellsOf(chunk) * HEAP_BYTES_FOR_A_CELL;
             }
         }
         return true;
     }
 
-/** Whether there is room for the chunks that are held, and for so many cells that are computed from them. */
-synchronized boolean makeRoom(long computedCells) {
-long bytes = heldBytes + computedCells * HEAP_BYTES_FOR_A_CELL - FREE_BYTES;
-int lacking = Math.clamp(bytes / KILOBYTE - reservedKilobytes, 0, Integer.MAX_VALUE);
-if (lacking > 0 && !HEAP.tryAcquire(lacking)) {
-return false;
-}
-reservedKilobytes += lacking;
-return true;
-}
+    /** Whether there is room for the chunks that are held, and for so many cells that are computed from them. */
+    synchronized boolean makeRoom(long computedCells) {
+        long bytes = heldBytes + computedCells * HEAP_BYTES_FOR_A_CELL - FREE_BYTES;
+        int lacking = Math.clamp(bytes / KILOBYTE - reservedKilobytes, 0, Integer.MAX_VALUE);
+        if (lacking > 0 && !HEAP.tryAcquire(lacking)) {
+            return false;
+        }
+        reservedKilobytes += lacking;
+        return true;
+    }
 
     private static long cellsOf(Feed.Chunk chunk) {
         return switch (chunk) {
@@ -135,41 +138,47 @@ return true;
                 .map(Inputs::encoded);
     }
 
-/** The rows that are held of a read, as {@link ReadRows#parts} gives them. */
-List<Rows> parts(String name, int keyCount) {
-Collection<Feed.Chunk> chunks = Objects.requireNonNull(inputs.get(name)).held;
-int count = (int) (chunks.stream().mapToLong(Feed.Chunk::rowCount).sum() / PART_ROWS);
-if (count < 2 || !chunks.stream().allMatch(Feed.Chunk.Encoded.class::isInstance)) {
-return List.of(rowsOf(chunks.iterator()));
-} else if (keyCount == 0) {
-return chunks.stream().map(chunk -> rowsOf(List.of(chunk).iterator())).toList();
-}
-List<RowReader> batches = chunks.stream().map(chunk -> new RowReader(encoded(chunk))).toList();
-List<int[][]> offsets = cuts.computeIfAbsent(Map.entry(name, keyCount), _ -> Cores.map(batches, batch -> batch.offsetsByKey(keyCount, count)));
-return IntStream.range(0, count).mapToObj(part -> part(batches, offsets, part)).toList();
-}
+    /** The rows that are held of a read, as {@link ReadRows#parts} gives them. */
+    List<Rows> parts(String name, int keyCount) {
+        Collection<Feed.Chunk> chunks = Objects.requireNonNull(inputs.get(name)).held;
+        int count = (int) (chunks.stream().mapToLong(Feed.Chunk::rowCount).sum() / PART_ROWS);
+        if (count < 2 || !chunks.stream().allMatch(Feed.Chunk.Encoded.class::isInstance)) {
+            return List.of(rowsOf(chunks.iterator()));
+        } else if (keyCount == 0) {
+            return chunks.stream()
+                    .map(chunk -> rowsOf(List.of(chunk).iterator()))
+                    .toList();
+        }
+        List<BatchReader> batches =
+                chunks.stream().map(chunk -> new BatchReader(encoded(chunk))).toList();
+        List<int[][]> offsets = cuts.computeIfAbsent(
+                Map.entry(name, keyCount), _ -> Cores.map(batches, batch -> batch.offsetsByKey(keyCount, count)));
+        return IntStream.range(0, count)
+                .mapToObj(part -> part(batches, offsets, part))
+                .toList();
+    }
 
-private static Rows part(List<RowReader> batches, List<int[][]> offsets, int part) {
-return new Rows() {
-private int batch = -1;
-private int row;
-private int[] starts = new int[0];
-private RowReader reader = batches.getFirst();
+    private static Rows part(List<BatchReader> batches, List<int[][]> offsets, int part) {
+        return new Rows() {
+            private int batch = -1;
+            private int row;
+            private int[] starts = new int[0];
+            private BatchReader reader = batches.getFirst();
 
-@Override
-public @Nullable Object @Nullable [] next() {
-while (row == starts.length) {
-if (batch + 1 == batches.size()) {
-return null;
-}
-starts = offsets.get(++batch)[part];
-reader = batches.get(batch).rewound();
-row = 0;
-}
-return reader.at(starts[row++]);
-}
-};
-}
+            @Override
+            public @Nullable Object @Nullable [] next() {
+                while (row == starts.length) {
+                    if (batch + 1 == batches.size()) {
+                        return null;
+                    }
+                    starts = offsets.get(++batch)[part];
+                    reader = batches.get(batch).rewound();
+                    row = 0;
+                }
+                return reader.at(starts[row++]);
+            }
+        };
+    }
 
     /** The rows of a read, once. */
     Rows stream(String name) {
@@ -209,7 +218,10 @@ return reader.at(starts[row++]);
         return converted;
     }
 
-    private synchronized void release() { cuts.clear(); HEAP.release(reservedKilobytes); reservedKilobytes = 0;
+    private synchronized void release() {
+        cuts.clear();
+        HEAP.release(reservedKilobytes);
+        reservedKilobytes = 0;
     }
 
     @Override

@@ -16,10 +16,10 @@ final class Probes {
         for (Probe probe : Probe.allIn(finalQuery)) {
             Optional<Refusal> refusal = judge(probe, query, execution);
             if (refusal.isPresent() && query.isExact()) {
-return;
-} else if (refusal.isPresent()) {
-throw refusal.get().error();
-}
+                return;
+            } else if (refusal.isPresent()) {
+                throw refusal.get().error();
+            }
         }
     }
 

@@ -89,7 +89,11 @@ public final class RowExpressions {
     /** The outputs for each row that meets the condition, in order. Empty if some value needs the engine. */
     public Optional<List<@Nullable Object[]>> over(List<@Nullable Object[]> rows) {
         return evaluator
-                .run((_, _) -> List.of(Rows.of(rows.iterator())), (long) rows.size() * (1 + inputCount + outputs.size()), _ -> true, () -> {})
+                .run(
+                        (_, _) -> List.of(Rows.of(rows.iterator())),
+                        (long) rows.size() * (1 + inputCount + outputs.size()),
+                        _ -> true,
+                        () -> {})
                 .map(results -> results.stream()
                         .<@Nullable Object[]>map(row -> withConstants(outputs, row))
                         .toList());

@@ -35,7 +35,7 @@ public record Fragment(
      * Keeps the first rows or groups, with any choice among equal ones. They may be sent in any order.
      *
      * @param partition the results within whose equal values the rows are counted; empty to count them all together
-     * @param order of results, each a plain variable; empty if any rows will do
+     * @param order of results, or of arithmetic on them; empty if any rows will do
      */
     public record Top(List<Variable> partition, List<SortKey> order, long count) {}
 

@@ -13,6 +13,7 @@ import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.GroupKeys;
 import io.minitable.sql.plan.Summary;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.statistics.Frequencies;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
@@ -32,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +54,6 @@ final class Summarizer implements AutoCloseable {
 
     private static final int STATE_GROWTH = 3;
     private static final int FEW_ROWS_TO_CROWDED = 10;
-    /** A larger limit is mostly a guard that cuts nothing, and is not worth a scan of its own. */
-    private static final int MOST_LEADERS = 100;
-
     private static final int CHUNK_ROWS = 10_000;
 
     private final Gathering.Summarized wanted;
@@ -79,7 +78,7 @@ final class Summarizer implements AutoCloseable {
         List<PartialAggregate> aggregates = fragment.aggregates();
         int plainCount = aggregates.size() - wanted.stateCount();
         this.states = aggregates.subList(plainCount, aggregates.size());
-        this.plain = fragment.withAggregates(aggregates.subList(0, plainCount));
+        this.plain = withoutStates(fragment, wanted);
         this.keyCount = fragment.outputs().size() - (isInParts() ? 1 : 0);
         this.mostTimes = wanted.summaries().stream()
                 .mapToInt(summary -> summary instanceof Summary.Distinct distinct ? distinct.times() : 0)
@@ -91,22 +90,33 @@ final class Summarizer implements AutoCloseable {
                         types.addAll(Collections.nCopies(wanted.subsets().size(), summary.type())));
     }
 
+    static Fragment withoutStates(Fragment fragment, Gathering.Summarized wanted) {
+        return fragment.withAggregates(
+                fragment.aggregates().subList(0, fragment.aggregates().size() - wanted.stateCount()));
+    }
+
+    /** Of the groups that were fetched. */
+    DoubleStream distinctEstimates(Gathering.Rank.Distinct rank) {
+        return groups.values().stream().mapToDouble(group -> {
+            double[] counts = rank.summaries().stream()
+                    .mapToDouble(summary -> (Long) requireNonNull(group.scopes.getFirst().values[summary]))
+                    .toArray();
+            return new Frequencies(counts[0], counts[1], counts[2], counts[3]).estimate(rank.fraction());
+        });
+    }
+
     private boolean isInParts() {
         return wanted.subsets().size() > 1;
     }
 
-    /** The read's rows. {@code fewRows} is empty if the sample is too small for rounds to pay. */
-    Feed fetch(OptionalInt fewRows) {
-        Gathering.Leaders leaders = wanted.leaders();
-        Optional<List<@Nullable Object[]>> leading =
-                leaders == null || fewRows.isEmpty() || leaders.count() > MOST_LEADERS
-                        ? Optional.empty()
-                        : new LeadingGroups(plain, leaders, shards).find(fewRows.getAsInt());
+    /** The read's rows, of the chosen groups or of all. {@code fewRows} is empty if the sample is too small for rounds to pay. */
+    Feed fetch(Optional<Chosen> chosen, OptionalInt fewRows) {
+        Optional<List<@Nullable Object[]>> leading = chosen.map(Chosen::rows);
         Fragment request = plain;
         if (leading.isPresent()) {
             emit(leading.get(), plain.results().size());
             leading.get().forEach(this::groupOf);
-            request = only(LeadingGroups.naming(plain, leading.get()));
+            request = only(Round.naming(plain, leading.get()));
         }
         Map<Integer, QuantileSearch> searches = searches(fewRows);
         List<Integer> open = IntStream.range(0, states.size()).boxed().toList();

@@ -1,8 +1,14 @@
 package io.minitable.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.sql.estimate.Formula;
+import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
+import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.plan.Gathering.Rank;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
@@ -22,6 +28,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Has a read leave out the groups that a limit or a {@code HAVING} above its merge would drop.
@@ -29,35 +37,57 @@ import java.util.Optional;
  * <pre>
  * Limit(Sort[k](Aggregation[k](read)))             →  each server sends its first groups
  * Limit(Sort[n DESC](Aggregation[k; n](read)))     →  rounds find the leading groups
- * Filter[n &gt;= 100](Aggregation[k; n](read))        →  likewise
+ * Filter[n &gt;= 100](Aggregation[k; n](read))        →  likewise, alone or under such a sort
  * </pre>
  */
 record CutGroups(Reads reads) {
     private static final int MAX_LEADERS = 5_000;
 
-    /** Some expressions, in terms of the merge of a read that lies below projections. */
-    private record Merged(List<Scalar> values, Aggregation groups, Read.Partial read) {
-        /** The merge that a value grows with. */
-        Optional<Scalar> mergeOf(Scalar value) {
-            return Optional.ofNullable(Trees.definitions(groups.aggregates()).get(Numbers.unscaled(value)))
-                    .filter(merge -> Merge.in(merge).isPresent());
+    /** Some expressions, and the conditions on the way, in terms of the merge of a read that lies below them. */
+    private record Merged(List<Scalar> values, List<Scalar> conditions, Aggregation groups, Read.Partial read) {
+        Optional<Merge> mergeOf(Variable total) {
+            return Merge.in(Trees.definitions(groups.aggregates()).get(total));
         }
 
-        int columnOf(Scalar merge) {
-            return groups.input().columns().indexOf(merge.children().getFirst());
+        int columnOf(Variable total) {
+            return groups.input()
+                    .columns()
+                    .indexOf(requireNonNull(
+                                    Trees.definitions(groups.aggregates()).get(total))
+                            .children()
+                            .getFirst());
+        }
+
+        /** Whether shards send the total's parts, and they are added up. */
+        boolean isSum(Variable total) {
+            return isSent(total) && mergeOf(total).equals(Optional.of(Merge.SUM));
+        }
+
+        boolean isSent(Variable total) {
+            return mergeOf(total).isPresent() && columnOf(total) < sentColumns() && canRank(total.type());
+        }
+
+        int sentColumns() {
+            return read.fragment().results().size()
+                    - (read.gathering() instanceof Gathering.Summarized states ? states.stateCount() : 0);
         }
     }
 
-    private Optional<Merged> merged(List<Scalar> values, Relation relation) {
-        if (relation instanceof Project project) {
+    private Optional<Merged> merged(List<Scalar> values, List<Scalar> conditions, Relation relation) {
+        if (!Stream.concat(values.stream(), conditions.stream()).allMatch(Trees::isMovable)) {
+            return Optional.empty();
+        } else if (relation instanceof Project project) {
             Map<Variable, Scalar> definitions = Trees.definitions(project.bindings());
-            return values.stream().allMatch(Trees::isMovable)
-                    ? merged(
-                            values.stream()
-                                    .map(value -> Trees.substitute(value, definitions))
-                                    .toList(),
-                            project.input())
-                    : Optional.empty();
+            UnaryOperator<List<Scalar>> inlined = scalars -> scalars.stream()
+                    .map(value -> Trees.substitute(value, definitions))
+                    .toList();
+            return merged(inlined.apply(values), inlined.apply(conditions), project.input());
+        } else if (relation instanceof Filter filter && Probe.allIn(filter).isEmpty()) {
+            return merged(
+                    values,
+                    Stream.concat(conditions.stream(), Scalars.conjuncts(filter.condition()).stream())
+                            .toList(),
+                    filter.input());
         }
         if (!(relation instanceof Aggregation groups)
                 || !groups.groupingSets().isEmpty()
@@ -70,7 +100,7 @@ record CutGroups(Reads reads) {
                         && keys.equals(groups.input()
                                 .columns()
                                 .subList(0, read.fragment().outputs().size())))
-                .map(read -> new Merged(values, groups, read));
+                .map(read -> new Merged(values, conditions, groups, read));
     }
 
     /** Only so many of the relation's first rows are used. */
@@ -79,12 +109,13 @@ record CutGroups(Reads reads) {
             return;
         }
         if (relation instanceof Sort sort) {
-            merged(sort.scalars(), sort.input()).ifPresent(merged -> {
+            merged(sort.scalars(), List.of(), sort.input()).ifPresent(merged -> {
                 byKeys(merged, sort.keys(), count);
                 byAggregate(merged, sort.keys().getFirst(), count);
             });
         } else {
-            merged(List.of(), relation)
+            merged(List.of(), List.of(), relation)
+                    .filter(merged -> merged.conditions.isEmpty())
                     .map(Merged::read)
                     .filter(read -> read.fragment().aggregates().isEmpty())
                     .ifPresent(read ->
@@ -95,7 +126,7 @@ record CutGroups(Reads reads) {
     /** With ties, one server might send a group that another leaves out. So the order must have all the keys. */
     private void byKeys(Merged merged, List<SortKey> order, long count) {
         List<Variable> keys = Binding.variables(merged.groups.keys());
-        if (!keys.containsAll(merged.values) || !merged.values.containsAll(keys)) {
+        if (!merged.conditions.isEmpty() || !keys.containsAll(merged.values) || !merged.values.containsAll(keys)) {
             return;
         }
         Fragment fragment = merged.read.fragment();
@@ -104,42 +135,108 @@ record CutGroups(Reads reads) {
         reads.replace(merged.read.with(fragment.withTop(new Top(List.of(), ofResults, count))));
     }
 
-    private void byAggregate(Merged merged, SortKey rank, long count) {
-        merged.mergeOf(merged.values.getFirst()).ifPresent(total -> {
-            Merge merge = Merge.in(total).orElseThrow();
-            if (count > 0 && count <= MAX_LEADERS && rank.descending() == (merge != Merge.MIN)) {
-                gather(merged, new Gathering.Leaders(merged.columnOf(total), merge, (int) count, 0));
+    private void byAggregate(Merged merged, SortKey order, long count) {
+        List<Gathering.Floor> floors = floors(merged);
+        if (count > 0 && count <= MAX_LEADERS && floors.size() == merged.conditions.size()) {
+            Trend.of(merged.values.getFirst())
+                    .flatMap(trend -> rank(merged, trend, order))
+                    .or(() -> byDistinctCount(merged).filter(_ -> order.descending()))
+                    .ifPresent(rank -> gather(merged, new Gathering.Leaders(rank, (int) count, floors)));
+        }
+    }
+
+    private static Optional<Rank> rank(Merged merged, Trend trend, SortKey order) {
+        Variable total = trend.total();
+        Variable divisor = trend.divisor();
+        // Both groups may have been rounded, in opposite directions.
+        double slack = 2 * trend.slack() / trend.factor();
+        if (divisor != null) {
+            return merged.isSum(total) && merged.isSum(divisor)
+                    ? Optional.of(new Rank.Ratio(
+                            merged.columnOf(total),
+                            merged.columnOf(divisor),
+                            order.descending(),
+                            slack,
+                            order.nullsFirst() || trend.fillsNulls()))
+                    : Optional.empty();
+        }
+        return merged.mergeOf(total)
+                .filter(merge -> merged.isSent(total) && order.descending() == (merge != Merge.MIN))
+                .map(merge -> new Rank.Total(
+                        merged.columnOf(total),
+                        merge,
+                        slack,
+                        merged.values.getFirst().equals(total)));
+    }
+
+    private static Optional<Rank> byDistinctCount(Merged merged) {
+        Scalar estimate = Numbers.unscaled(merged.values.getFirst());
+        Fragment fragment = merged.read.fragment();
+        int rows =
+                fragment.aggregates().indexOf(new PartialAggregate(PartialAggregate.Function.COUNT, List.of(), null));
+        if (rows < 0
+                || !Formula.isDistinctEstimate(estimate)
+                || !(merged.read.gathering() instanceof Gathering.Summarized)
+                || !(estimate.children().getFirst() instanceof Scalar.Constant(Number fraction, var _))) {
+            return Optional.empty();
+        }
+        List<Integer> summaries = estimate.children().stream()
+                .skip(1)
+                .map(Numbers::unscaled)
+                .flatMap(count ->
+                        count instanceof Variable total && merged.mergeOf(total).isPresent()
+                                ? Stream.of(merged.columnOf(total) - merged.sentColumns())
+                                : Stream.empty())
+                .filter(summary -> summary >= 0)
+                .toList();
+        return summaries.size() == estimate.children().size() - 1
+                ? Optional.of(new Rank.Distinct(fragment.outputs().size() + rows, summaries, fraction.doubleValue()))
+                : Optional.empty();
+    }
+
+    void having(Filter filter) {
+        merged(List.of(), List.of(), filter).ifPresent(merged -> {
+            List<Gathering.Floor> floors =
+                    floors(merged).stream().filter(floor -> floor.least() > 0).toList();
+            if (!floors.isEmpty()) {
+                gather(merged, new Gathering.Leaders(null, 0, floors));
             }
         });
     }
 
-    void having(Filter filter) {
-        for (Scalar condition : Scalars.conjuncts(filter.condition())) {
-            Conditions.comparison(condition)
-                    .filter(test -> test.operator().startsWith(">") && test.constant() instanceof Number)
-                    .ifPresent(test -> merged(List.of(test.operand()), filter.input())
-                            .ifPresent(merged -> atLeast(merged, ((Number) test.constant()).doubleValue())));
-        }
+    /** Those of the conditions that ask a sum to reach a constant. */
+    private static List<Gathering.Floor> floors(Merged merged) {
+        return merged.conditions.stream()
+                .flatMap(condition -> Conditions.comparison(condition).stream())
+                .filter(test -> test.operator().startsWith(">")
+                        && test.constant() instanceof Number bound
+                        && Double.isFinite(bound.doubleValue()))
+                .flatMap(test -> Trend.of(test.operand())
+                        .filter(trend -> trend.divisor() == null && merged.isSum(trend.total()))
+                        .map(trend -> floor(merged.columnOf(trend.total()), trend, test))
+                        .stream())
+                .toList();
     }
 
-    private void atLeast(Merged merged, double bound) {
-        Scalar scaled = merged.values.getFirst();
-        double weight = Numbers.weightOf(scaled);
-        // A scaled total may have been rounded up.
-        double least = (weight % 1 == 0 ? bound : bound - 1) / weight;
-        merged.mergeOf(scaled)
-                .filter(total -> Merge.in(total).equals(Optional.of(Merge.SUM)) && least > 0 && Double.isFinite(least))
-                .ifPresent(total -> gather(merged, new Gathering.Leaders(merged.columnOf(total), Merge.SUM, 0, least)));
+    private static Gathering.Floor floor(int column, Trend trend, Conditions.Comparison test) {
+        double bound = ((Number) test.constant()).doubleValue();
+        double edge = bound / trend.factor();
+        if (trend.slack() == 0
+                && trend.total().type().isInteger()
+                && trend.factor() % 1 == 0
+                && bound % 1 == 0
+                && Math.abs(bound) < 1e12) {
+            double least = test.operator().equals(">") ? Math.floor(edge) + 1 : Math.ceil(edge);
+            return new Gathering.Floor(column, least, least);
+        }
+        double doubt = trend.slack() / trend.factor() + Math.abs(edge) * Gathering.MARGIN;
+        return new Gathering.Floor(column, edge - doubt, Math.nextUp(edge + doubt));
     }
 
     /** The source cannot be read twice at one time. */
     private void gather(Merged merged, Gathering.Leaders leaders) {
         Read.Partial read = merged.read;
-        List<Variable> results = read.fragment().results();
-        if (read.rate() == null
-                || leaders.column() >= results.size()
-                || !canRank(results.get(leaders.column()).type())
-                || !GroupKeys.canIdentify(read.fragment())) {
+        if (read.rate() == null || !GroupKeys.canIdentify(read.fragment())) {
             return;
         }
         reads.replace(read.with(

@@ -10,22 +10,54 @@ import org.jspecify.annotations.Nullable;
  * read at the same watermark.
  */
 public sealed interface Gathering {
+    /** Relative to a total, this covers its rounding to a double, and to {@code real}. */
+    double MARGIN = 1e-6;
+
     /** What the rounds do, for {@code EXPLAIN}. */
     String purpose();
 
     /**
-     * Only the groups that lead by one aggregate are used, so the others may be left out. A group is ahead if its sum
-     * or maximum is larger, or its minimum smaller.
+     * Only some groups are used, so the others may be left out. Columns are positions among the results.
      *
-     * @param column the position of the aggregate among the results
-     * @param count how many of the leaders are used; 0 if the limit is the other one
-     * @param least what a group's sum must reach to be used
+     * @param rank null if all the groups that reach the floors are used
+     * @param count how many of those that lead by the rank are used
+     * @param floors with a rank, these are all the conditions on the groups
      */
-    record Leaders(int column, Merge merge, int count, double least) implements Gathering {
+    record Leaders(@Nullable Rank rank, int count, List<Floor> floors) implements Gathering {
         @Override
         public String purpose() {
             return "find the leading groups, and fetch only those";
         }
+    }
+
+    /** A condition on a sum. It fails below {@code least}, and holds from {@code sure} on. Rounding decides in between. */
+    record Floor(int column, double least, double sure) {}
+
+    /** What groups are ordered by. A group that trails another by less than the slack may be rounded to the same value. */
+    sealed interface Rank {
+        /**
+         * A group is ahead if its sum or maximum is larger, or its minimum smaller.
+         *
+         * @param isBare whether the aggregate is compared as it is, with no arithmetic that could make two values equal
+         */
+        record Total(int column, Merge merge, double slack, boolean isBare) implements Rank {}
+
+        /**
+         * The quotient of two sums, such as an average or a rate.
+         *
+         * @param nullsMayLead whether the groups without a quotient are needed too
+         */
+        record Ratio(int dividend, int divisor, boolean isLargestFirst, double slack, boolean nullsMayLead)
+                implements Rank {}
+
+        /**
+         * The largest distinct count, which no group has more of than its rows stand for.
+         *
+         * @param rows the column that counts all of a group's rows
+         * @param summaries the positions of the summaries that are the components of {@code Frequencies}
+         * @param fraction of the table's rows that the sample has
+         */
+        record Distinct(int rows, List<Integer> summaries, double fraction) implements Rank {}
     }
 
     /**

@@ -66,6 +66,10 @@ public final class Numbers {
         return new Scalar.Raw(AVERAGE, List.of(sum, count), SqlType.DOUBLE);
     }
 
+    public static boolean isAverage(Scalar.Raw value) {
+        return value.template().equals(AVERAGE);
+    }
+
     /** The exact square of an integer of up to 32 bits, or of a fixed numeric. */
     public static Scalar square(Scalar value) {
         SqlType type = value.type();

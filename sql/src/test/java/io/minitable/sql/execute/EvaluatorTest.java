@@ -54,24 +54,25 @@ class EvaluatorTest extends OnCrawlTables {
     }
 
     /** The series gives each of the three shards tens of thousands of groups. */
-@ParameterizedTest
-@ValueSource(strings = {
-"SELECT host || i, count(*), avg(bytes) FROM # GROUP BY 1 HAVING count(*) > 1 ORDER BY 3 DESC, 1 LIMIT 7 OFFSET 2",
-"SELECT bytes + i * 1000, lang, sum(cost), max(fetched) FROM # GROUP BY 1, 2",
-"SELECT (score - 30) * (i % 2) * i, cost * i, min(host) FROM # GROUP BY 1, 2 ORDER BY 3, 1, 2",
-"SELECT least(n, 9), count(*), round(avg(s), 2), min(k) FROM (SELECT host || i k, count(*) n, sum(cost) s FROM # GROUP BY 1) g GROUP BY 1",
-"SELECT count(*), count(DISTINCT n) FROM (SELECT bytes, i, count(*) n FROM # GROUP BY 1, 2) g",
-"SELECT k, a.n - b.n FROM (SELECT bytes * i k, count(*) n FROM # WHERE ok GROUP BY 1) a LEFT JOIN (SELECT bytes * i k, count(*) n FROM # GROUP BY 1) b USING (k) ORDER BY 2, 1 LIMIT 9",
-"SELECT count(a.k), count(b.k) FROM (SELECT bytes * i k FROM # WHERE ok GROUP BY 1) a FULL JOIN (SELECT bytes + i k FROM # GROUP BY 1) b ON a.k = b.k"
-})
-void manyGroupsAreMergedInParts(String template) {
-String sql = template.replace("#", "docs, generate_series(1, 100) i");
-assertThat(isSameInJava(sql, () -> tables.run(sql, "100%", 3))).isTrue();
-assertThat(tables.rowsShipped()).isGreaterThan(20_000);
-}
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT host || i, count(*), avg(bytes) FROM # GROUP BY 1 HAVING count(*) <> 1 ORDER BY 3 DESC, 1 LIMIT 7 OFFSET 2",
+                "SELECT bytes + i * 1000, lang, sum(cost), max(fetched) FROM # GROUP BY 1, 2",
+                "SELECT (score - 30) * (i % 2) * i, cost * i, min(host) FROM # GROUP BY 1, 2 ORDER BY 3, 1, 2",
+                "SELECT least(n, 9), count(*), round(avg(s), 2), min(k) FROM (SELECT host || i k, count(*) n, sum(cost) s FROM # GROUP BY 1) g GROUP BY 1",
+                "SELECT count(*), count(DISTINCT n) FROM (SELECT bytes, i, count(*) n FROM # GROUP BY 1, 2) g",
+                "SELECT k, a.n - b.n FROM (SELECT bytes * i k, count(*) n FROM # WHERE ok GROUP BY 1) a LEFT JOIN (SELECT bytes * i k, count(*) n FROM # GROUP BY 1) b USING (k) ORDER BY 2, 1 LIMIT 9",
+                "SELECT count(a.k), count(b.k) FROM (SELECT bytes * i k FROM # WHERE ok GROUP BY 1) a FULL JOIN (SELECT bytes + i k FROM # GROUP BY 1) b ON a.k = b.k"
+            })
+    void manyGroupsAreMergedInParts(String template) {
+        String sql = template.replace("#", "docs, generate_series(1, 100) i");
+        assertThat(isSameInJava(sql, () -> tables.run(sql, "100%", 3))).isTrue();
+        assertThat(tables.rowsShipped()).isGreaterThan(20_000);
+    }
 
-@Test
-void randomQueriesGiveWhatTheEngineGives() {
+    @Test
+    void randomQueriesGiveWhatTheEngineGives() {
         int inJava = 0;
         for (int seed = 0; seed < RANDOM_QUERIES; seed++) {
             String sql = new RandomFinalQueries(new SplittableRandom(seed)).query();

@@ -80,7 +80,8 @@ final class PlanChecker {
         if (top != null) {
             assertThat(List.<Scalar>copyOf(fragment.results()))
                     .containsAll(top.partition())
-                    .containsAll(top.order().stream().map(SortKey::value).toList());
+                    .containsAll(Trees.variables(
+                            top.order().stream().map(SortKey::value).toList()));
         }
     }
 }

@@ -1,19 +1,19 @@
 package io.minitable.engine;
+
+import com.google.protobuf.CodedInputStream;
+import io.minitable.protocol.RowBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.math.BigDecimal;
-import com.google.protobuf.CodedInputStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.minitable.protocol.RowBatch;
 import java.util.UUID;
-import java.io.UncheckedIOException;
-
-import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a batch in order, and can pass over those that are not wanted. For one thread. */
-public final class RowReader {
+public final class BatchReader {
     private static final long SPREAD = 0x9e3779b97f4a7c15L;
 
     private final RowBatch batch;
@@ -22,11 +22,11 @@ public final class RowReader {
     private final CodedInputStream in;
 
     /** For a batch without lists. */
-    public RowReader(RowBatch batch) {
+    public BatchReader(RowBatch batch) {
         this(batch, CellType.of(batch.getTypesList()), false);
     }
 
-    RowReader(RowBatch batch, CellType[] cells, boolean hasLists) {
+    BatchReader(RowBatch batch, CellType[] cells, boolean hasLists) {
         this.batch = batch;
         this.cells = cells;
         this.hasLists = hasLists;
@@ -34,8 +34,8 @@ public final class RowReader {
     }
 
     /** Another reader of the batch, from its start. */
-    public RowReader rewound() {
-        return new RowReader(batch, cells, hasLists);
+    public BatchReader rewound() {
+        return new BatchReader(batch, cells, hasLists);
     }
 
     /** The Java values of the next row. */
@@ -90,7 +90,7 @@ public final class RowReader {
                     long cell = in.readBool() ? skip(cells[i], bytes, i < keyCount) : 0;
                     hash = i < keyCount ? mix(hash, cell) : hash;
                 }
-                partOf[row] = (int) ((hash >>> Integer.SIZE) * parts >>> Integer.SIZE);
+                partOf[row] = (int) (((hash >>> Integer.SIZE) * parts) >>> Integer.SIZE);
                 sizes[partOf[row]]++;
             }
         } catch (IOException failure) {

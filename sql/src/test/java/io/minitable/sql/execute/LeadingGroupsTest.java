@@ -1,0 +1,101 @@
+package io.minitable.sql.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.sql.plan.Gathering;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rounds that leave groups out give the rows that all the groups give. */
+class LeadingGroupsTest extends OnCrawlTables {
+    private static final List<String> KEYS =
+            List.of("host", "bytes % 211", "nullif(bytes % 97, 3), ok", "length(url) * 50 + bytes % 50");
+    private static final List<String> RANKS = List.of(
+            "avg(bytes)",
+            "round(avg(bytes), -2)",
+            "avg(score - 30)",
+            "avg(cost) FILTER (WHERE lang = 'de')",
+            "avg(bytes)::int / 300",
+            "100.0 * count(*) FILTER (WHERE ok) / count(*)",
+            "100 * count(*) FILTER (WHERE NOT ok) / nullif(count(bytes), 0)",
+            "sum(bytes)::float / nullif(sum(bytes % 5 - 1), 0)",
+            "coalesce(avg(bytes) FILTER (WHERE NOT ok), 1500)",
+            "coalesce(sum(cost) FILTER (WHERE lang = 'ja'), 0)",
+            "round(sum(bytes) / 4000.0)",
+            "sum(score - 30) * 2",
+            "max(bytes) / 500",
+            "count(*)",
+            "count(DISTINCT bytes)",
+            "count(DISTINCT lang)");
+    private static final List<String> FLOORS = List.of(
+            "true",
+            "count(*) >= 12",
+            "count(*) > 25",
+            "sum(bytes) > 9000 AND count(bytes) > 4",
+            "coalesce(sum(cost) FILTER (WHERE NOT ok), 9) > 5",
+            "count(*) < 30");
+    private static final List<String> ORDERS = List.of("DESC", "DESC", "DESC NULLS LAST", "ASC", "ASC NULLS FIRST");
+
+    /** {@code -Dqueries=2000} runs more. */
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("queries", 160));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theFirstGroupsAreThoseOfTheWholeOrder(int seed) {
+        var random = new SplittableRandom(seed);
+        Function<List<String>, String> any = choices -> choices.get(random.nextInt(choices.size()));
+        String keys = any.apply(KEYS);
+        String rank = RANKS.get(seed % RANKS.size());
+        String all = "SELECT %1$s, count(*), %2$s FROM docs GROUP BY %1$s HAVING %3$s ORDER BY %2$s %4$s, %1$s"
+                .formatted(keys, rank, any.apply(FLOORS), any.apply(ORDERS))
+                .replace("HAVING true", "");
+        String first = all + " LIMIT " + random.nextInt(1, 5);
+        String rate = any.apply(List.of("100%", "100%", "50%", "80%"));
+        int shards = random.nextInt(1, 6);
+
+        PreparedQuery query = tables.prepare(first, rate);
+        Plan plan = query.plan(1L);
+        List<Read> everything = plan.reads().stream()
+                .map(Read.Partial.class::cast)
+                .<Read>map(LeadingGroupsTest::withoutLeaders)
+                .toList();
+        assertThat(Crawl.comparable(first, tables.run(query, plan, shards)))
+                .as("%s at %s on %d shards", first, rate, shards)
+                .isEqualTo(Crawl.comparable(first, tables.run(query, new Plan(everything, plan.finalQuery()), shards)));
+    }
+
+    private static Read.Partial withoutLeaders(Read.Partial read) {
+        Gathering rest = read.gathering() instanceof Gathering.Summarized states
+                ? new Gathering.Summarized(states.stateCount(), states.summaries(), states.subsets(), null)
+                : null;
+        return new Read.Partial(
+                read.name(), read.table(), read.rate(), read.ranges(), read.fragment(), read.enough(), rest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT bytes, avg(score) FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT 2",
+                "SELECT bytes, round(avg(cost), 2) FROM docs GROUP BY 1 ORDER BY 2 LIMIT 2",
+                "SELECT bytes, sum(cost) / nullif(count(*), 0) FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT 2",
+                "SELECT bytes, coalesce(sum(score), 0) FROM docs GROUP BY 1 HAVING count(*) > 2 ORDER BY 2 DESC LIMIT 2",
+                "SELECT CASE WHEN ok THEN host ELSE url END, count(DISTINCT bytes) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
+            })
+    void mostGroupsStayOnTheShards(String sql) {
+        for (String rate : List.of("100%", "50%")) {
+            tables.run(sql.replaceAll("(HAVING|ORDER BY).*", ""), rate, 2);
+            long all = tables.rowsShipped();
+            tables.run(sql, rate, 2);
+            assertThat(tables.rowsShipped()).as(rate).isLessThan(all / 2);
+        }
+    }
+}
