@@ -33,11 +33,6 @@ public final class BatchReader {
         this.in = batch.getCells().newCodedInput();
     }
 
-    /** Another reader of the batch, from its start. */
-    public BatchReader rewound() {
-        return new BatchReader(batch, cells, hasLists);
-    }
-
     /** The Java values of the next row. */
     public @Nullable Object[] next() {
         return at(in.getTotalBytesRead());

@@ -40,7 +40,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
     /** Bounds the size of a summary. Rows that share a bucket are compared together. */
     private static final int BUCKETS = 16_384;
 
-    private static final List<Variant> OTHER_HALVES =
+    /** These are run only if the first two halves leave a doubt. */
+    public static final List<Variant> OTHER_HALVES =
             List.of(Variant.EVEN_PARTS, Variant.ODD_PARTS, Variant.OUTER_PARTS, Variant.INNER_PARTS);
 
     /** What is asked of the rows. */
@@ -181,7 +182,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
     }
 
     /** Why the query must be refused, if it must. The engine runs a query on the reads, and gives its rows. */
-    public Optional<Refusal> judge(Variables variables, Function<Relation, List<@Nullable Object[]>> engine) {
+    public Optional<Refusal> judge(
+            Variables variables, Function<Relation, List<@Nullable Object[]>> engine, Runnable beforeOtherHalves) {
         Function<List<Variant>, List<Summary>> summarize = variants -> {
             List<@Nullable Object[]> summaries = engine.apply(variants.stream()
                     .map(variant -> variant.apply(summary(variant, variables)))
@@ -200,10 +202,10 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case ENOUGH_KEYS -> Optional.of(Refusal.KEY_OUTSIDE_SAMPLE).filter(_ -> whole.total(0) < ThinGroups.ROWS);
             case STABLE_AGGREGATES, STABLE_VALUES, STABLE_LISTING ->
                 new Stability(whole, totals.size(), statistics.size())
-                        .judge(
-                                summaries.getFirst(),
-                                summaries.subList(1, summaries.size() - 1),
-                                () -> summarize.apply(OTHER_HALVES));
+                        .judge(summaries.getFirst(), summaries.subList(1, summaries.size() - 1), () -> {
+                            beforeOtherHalves.run();
+                            return summarize.apply(OTHER_HALVES);
+                        });
         };
     }
 

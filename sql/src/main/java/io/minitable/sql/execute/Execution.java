@@ -13,10 +13,12 @@ import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Relation;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class Execution implements AutoCloseable {
     private final Cancellation cancellation;
     private final Inputs inputs = new Inputs();
     private final Map<String, MinitableException> failedReads = new LinkedHashMap<>();
+    private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
     private boolean usesEngine;
 
@@ -42,6 +45,25 @@ final class Execution implements AutoCloseable {
 
     void add(Read read, Feed feed) {
         add(read.name(), feed);
+    }
+
+    /** Gives a read that was added more rows. */
+    void extend(String name, Feed more) {
+        inputs.extend(name, more);
+        if (usesEngine) {
+            inputs.drainTo(session::load);
+        }
+    }
+
+    /** Notes rows of a read that only the {@linkplain Probe#OTHER_HALVES other halves} have, and that few queries need. */
+    void addForOtherHalves(Read read, Supplier<Feed> rows) {
+        ofOtherHalves.add(Map.entry(read.name(), rows));
+    }
+
+    void fetchOtherHalves() {
+        for (var rows = ofOtherHalves.poll(); rows != null; rows = ofOtherHalves.poll()) {
+            extend(rows.getKey(), rows.getValue().get());
+        }
     }
 
     /** Notes that a read met an error in a value, which is the query's only if some row needs that read. */
@@ -159,6 +181,8 @@ final class Execution implements AutoCloseable {
 
     /** Ends this run, and leaves the session for another. */
     void closeFeeds() {
+        ofOtherHalves.clear();
+        failedReads.clear();
         inputs.close();
     }
 

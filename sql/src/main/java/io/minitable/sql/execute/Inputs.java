@@ -2,11 +2,10 @@ package io.minitable.sql.execute;
 
 import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
-import io.minitable.engine.BatchReader;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.emit.DuckDbSql;
-import io.minitable.sql.evaluate.Cores;
+import io.minitable.sql.evaluate.KeyParts;
 import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.EngineValues;
 import io.minitable.sql.fetch.Feed;
@@ -40,9 +39,6 @@ final class Inputs implements AutoCloseable {
     /** A run may always take this much of the heap. */
     private static final long FREE_BYTES = 5 << 20;
 
-    /** About so many rows make a part, whose groups fit a core's cache. */
-    private static final int PART_ROWS = 8_192;
-
     private static final int KILOBYTE = 1 << 10;
 
     /** The kilobytes that all runs may hold beyond their free ones: a quarter of the heap. */
@@ -51,8 +47,8 @@ final class Inputs implements AutoCloseable {
 
     private final Map<String, Input> inputs = new LinkedHashMap<>();
 
-    /** For a read and a number of keys: the offsets of the rows of each chunk, by part. */
-    private final Map<Map.Entry<String, Integer>, List<int[][]>> cuts = new ConcurrentHashMap<>();
+    /** By a read and a number of keys. */
+    private final Map<Map.Entry<String, Integer>, KeyParts> cuts = new ConcurrentHashMap<>();
 
     private long heldCells;
     private long heldBytes;
@@ -67,6 +63,13 @@ final class Inputs implements AutoCloseable {
 
     void add(String name, Feed feed) {
         inputs.put(name, new Input(new ArrayDeque<>(), feed));
+    }
+
+    /** Gives a read more rows. */
+    void extend(String name, Feed more) {
+        Input input = Objects.requireNonNull(inputs.get(name));
+        inputs.put(name, new Input(input.held, Feed.of(List.of(input.rest, more))));
+        cuts.keySet().removeIf(cut -> cut.getKey().equals(name));
     }
 
     /** From now on, a feed that meets an error in a value just ends, and is reported. */
@@ -141,7 +144,8 @@ final class Inputs implements AutoCloseable {
     /** The rows that are held of a read, as {@link ReadRows#parts} gives them. */
     List<Rows> parts(String name, int keyCount) {
         Collection<Feed.Chunk> chunks = Objects.requireNonNull(inputs.get(name)).held;
-        int count = (int) (chunks.stream().mapToLong(Feed.Chunk::rowCount).sum() / PART_ROWS);
+        int count = KeyParts.countFor(
+                chunks.stream().mapToLong(Feed.Chunk::rowCount).sum());
         if (count < 2 || !chunks.stream().allMatch(Feed.Chunk.Encoded.class::isInstance)) {
             return List.of(rowsOf(chunks.iterator()));
         } else if (keyCount == 0) {
@@ -149,35 +153,10 @@ final class Inputs implements AutoCloseable {
                     .map(chunk -> rowsOf(List.of(chunk).iterator()))
                     .toList();
         }
-        List<BatchReader> batches =
-                chunks.stream().map(chunk -> new BatchReader(encoded(chunk))).toList();
-        List<int[][]> offsets = cuts.computeIfAbsent(
-                Map.entry(name, keyCount), _ -> Cores.map(batches, batch -> batch.offsetsByKey(keyCount, count)));
-        return IntStream.range(0, count)
-                .mapToObj(part -> part(batches, offsets, part))
-                .toList();
-    }
-
-    private static Rows part(List<BatchReader> batches, List<int[][]> offsets, int part) {
-        return new Rows() {
-            private int batch = -1;
-            private int row;
-            private int[] starts = new int[0];
-            private BatchReader reader = batches.getFirst();
-
-            @Override
-            public @Nullable Object @Nullable [] next() {
-                while (row == starts.length) {
-                    if (batch + 1 == batches.size()) {
-                        return null;
-                    }
-                    starts = offsets.get(++batch)[part];
-                    reader = batches.get(batch).rewound();
-                    row = 0;
-                }
-                return reader.at(starts[row++]);
-            }
-        };
+        KeyParts cut = cuts.computeIfAbsent(
+                Map.entry(name, keyCount),
+                _ -> new KeyParts(chunks.stream().map(Inputs::encoded).toList(), keyCount, count));
+        return IntStream.range(0, count).mapToObj(cut::part).toList();
     }
 
     /** The rows of a read, once. */

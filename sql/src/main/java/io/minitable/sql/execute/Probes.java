@@ -26,7 +26,7 @@ final class Probes {
     private static Optional<Refusal> judge(Probe probe, PreparedQuery query, Execution execution) {
         try {
             return probe.judge(
-                    query.variables(), summaries -> execution.query(summaries).toList());
+                    query.variables(), summaries -> execution.query(summaries).toList(), execution::fetchOtherHalves);
         } catch (MinitableException failure) {
             if (!failure.state().code().matches("(21|22|0A).*")) {
                 throw failure;

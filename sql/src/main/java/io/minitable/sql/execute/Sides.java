@@ -4,17 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.BroadcastCache;
 import io.minitable.sql.plan.BindSides;
 import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.sql.plan.Layers;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.Side;
 import io.minitable.sql.rewrite.MergeProjections;
 import io.minitable.sql.tree.Relation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -65,14 +68,36 @@ record Sides(
                 .filter(side -> side.onShards() == null)
                 .forEach(side -> execution.add(side.name(), Feed.of(requireNonNull(rows.get(side.name())))));
         try {
-            plan.mapFragments(fragment -> BindSides.apply(fragment, name -> requireNonNull(rows.get(name))))
+            plan.plan()
                     .reads()
-                    .forEach(read -> fetch(execution, read, plan));
+                    .forEach(read -> fetchJoined(execution, read, plan, name -> requireNonNull(rows.get(name))));
         } catch (MinitableException failure) {
             boolean isUnfit =
                     failure.is(BroadcastCache.MISSING) || (failure.state().isDataException() && plan.computesAhead());
             throw isUnfit ? new Unfit(failure.getMessage()) : failure;
         }
+    }
+
+    private void fetchJoined(Execution execution, Read read, JoinedPlan plan, Function<String, Broadcast> sides) {
+        if (!(read instanceof Read.Partial partial)
+                || partial.fragment().joins().isEmpty()) {
+            fetch(execution, read, plan);
+            return;
+        }
+        List<Layers.Layer> layers = Layers.of(partial, plan.sides(), sides);
+        fetch(
+                execution,
+                layers.isEmpty()
+                        ? partial.with(BindSides.apply(partial.fragment(), sides))
+                        : layers.getFirst().read(),
+                plan);
+        layers.stream().skip(1).forEach(layer -> {
+            if (Probe.OTHER_HALVES.contains(layer.first())) {
+                execution.addForOtherHalves(read, () -> fetcher.apply(layer.read()));
+            } else {
+                execution.extend(read.name(), fetcher.apply(layer.read()));
+            }
+        });
     }
 
     private void fetch(Execution execution, Read read, JoinedPlan plan) {
@@ -105,6 +130,9 @@ record Sides(
     private Broadcast rows(Side side, Execution execution) {
         Relation finalQuery = side.plan().plan().finalQuery();
         Probes.run(finalQuery, query, execution);
+        if (!side.variants().isEmpty()) {
+            execution.fetchOtherHalves();
+        }
         var rows = new SideRows(side, maxBytes);
         return side.variants().isEmpty()
                 ? rows.of(execution.start(PreparedQuery.unprobed(finalQuery)))

@@ -51,6 +51,29 @@ public interface Feed extends AutoCloseable {
         return chunks::poll;
     }
 
+    /** One feed after another. It owns them all. */
+    static Feed of(List<Feed> feeds) {
+        Queue<Feed> left = new ArrayDeque<>(feeds);
+        return new Feed() {
+            @Override
+            public @Nullable Chunk next() {
+                for (; !left.isEmpty(); left.remove().close()) {
+                    Chunk chunk = left.element().next();
+                    if (chunk != null) {
+                        return chunk;
+                    }
+                }
+                return null;
+            }
+
+            @Override
+            public void close() {
+                left.forEach(Feed::close);
+                left.clear();
+            }
+        };
+    }
+
     static Feed of(Broadcast side) {
         Queue<Chunk> chunks =
                 new ArrayDeque<>(side.batches().stream().map(Chunk.Encoded::new).toList());

@@ -1,5 +1,6 @@
 package io.minitable.sql.gather;
 
+import io.minitable.sql.evaluate.Cores;
 import io.minitable.sql.fragment.ValueCounts;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
@@ -48,24 +49,38 @@ final class DistinctValues {
 
     /** As {@link CodeCounts#frequencies}. The table is for small states. */
     static long[] frequencies(List<byte[]> states, boolean wide, int most, CodeCounts table) {
-        int entries = states.stream()
-                .mapToInt(state -> ValueCounts.mostEntries(state, wide))
-                .sum();
+        if (states.size() == 1) {
+            return ofOne(states.getFirst(), wide, most);
+        }
+        int entries = 0;
+        for (byte[] state : states) {
+            entries += ValueCounts.mostEntries(state, wide);
+        }
         if (entries <= MOST_UNSLICED_ENTRIES) {
             table.reset(entries);
             states.forEach(state -> ValueCounts.decode(state, wide, table));
             return table.frequencies(most);
         }
-        List<Sliced> sliced =
-                states.parallelStream().map(state -> Sliced.of(state, wide)).toList();
-        List<long[]> ofSlices = IntStream.range(0, SLICES)
-                .parallel()
-                .mapToObj(slice -> merged(sliced, slice).frequencies(most))
-                .toList();
+        List<Sliced> sliced = Cores.map(states, state -> Sliced.of(state, wide));
+        List<long[]> ofSlices = Cores.map(
+                IntStream.range(0, SLICES).boxed().toList(),
+                slice -> merged(sliced, slice).frequencies(most));
         return IntStream.rangeClosed(0, most)
                 .mapToLong(times ->
                         ofSlices.stream().mapToLong(each -> each[times]).sum())
                 .toArray();
+    }
+
+    /** A state has each value once. */
+    private static long[] ofOne(byte[] state, boolean wide, int most) {
+        long[] frequencies = new long[most + 1];
+        ValueCounts.decode(state, wide, (_, _, count) -> {
+            frequencies[0]++;
+            if (count <= most) {
+                frequencies[(int) count]++;
+            }
+        });
+        return frequencies;
     }
 
     private static CodeCounts merged(List<Sliced> states, int slice) {

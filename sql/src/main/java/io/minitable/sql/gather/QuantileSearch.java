@@ -19,10 +19,10 @@ import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,7 +52,7 @@ final class QuantileSearch {
     private final Scalar value;
     private final Map<Integer, Summary.Quantile> quantiles;
     private final long crowdedRows;
-    private final Map<Scope, List<Target>> targets = new LinkedHashMap<>();
+    private final Map<Scope, List<Target>> targets = new ConcurrentHashMap<>();
     private int knownShift = ONE_BUCKET;
     private int askedShift;
     private boolean isDone;
@@ -110,7 +110,7 @@ final class QuantileSearch {
                 conditions.isEmpty() ? null : Scalars.and(conditions));
     }
 
-    /** Takes in a scope's answer to the request. */
+    /** Takes in a scope's answer to the request. Several threads may, each for scopes of its own. */
     void accept(Scope scope, List<byte[]> states, CodeCounts counts) {
         if (knownShift == ONE_BUCKET) {
             long[] codes = merge(states, 0, counts);

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.protocol.RowBatch;
+import io.minitable.sql.evaluate.Cores;
+import io.minitable.sql.evaluate.KeyParts;
+import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
@@ -21,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +32,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
@@ -49,28 +50,87 @@ final class Summarizer implements AutoCloseable {
     private static final Semaphore LARGE_READS = new Semaphore(2, true);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** What a row and a byte of a state cost on the heap, with their shares of the groups and of the hash table. */
-    private static final int ROW_BYTES = 300;
+    /** What a row costs on the heap if its group is kept for another round, and otherwise. */
+    private static final int KEPT_ROW_BYTES = 300;
 
-    private static final int STATE_GROWTH = 3;
+    private static final int PASSING_ROW_BYTES = 30;
+    private static final int STATE_GROWTH = 2;
+
+    /** About so many bytes of states are worth a core. */
+    private static final int PART_BYTES = 256 << 10;
+
     private static final int FEW_ROWS_TO_CROWDED = 10;
-    private static final int CHUNK_ROWS = 10_000;
 
     private final Gathering.Summarized wanted;
     private final Function<Fragment, Feed> shards;
     private final List<PartialAggregate> states;
     private final Fragment plain;
     private final int keyCount;
+    private final int plainColumns;
     private final int mostTimes;
     private final List<SqlType> types;
-    private final Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
-    private final Queue<Feed.Chunk> result = new ArrayDeque<>();
-    private final CodeCounts counts = new CodeCounts();
+    private final List<Part> parts = new ArrayList<>();
+    private Map<Integer, QuantileSearch> searches = Map.of();
     private long reservedBytes;
     private boolean hasTurn;
 
-    /** It has a scope for each subset, and knows the hash parts in which it has rows. */
-    private record Group(List<@Nullable Object> key, List<Scope> scopes, BitSet parts) {}
+    /** It has a scope for each subset, and the rows of its plain aggregates. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Group(Scope[] scopes, List<@Nullable Object[]> rows) {}
+
+    /** The groups with some of the keys. One thread at a time works on them. */
+    private final class Part {
+        final Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
+
+        void addPlain(@Nullable Object[] row) {
+            groups.computeIfAbsent(GroupKeys.of(row, keyCount), _ -> newGroup())
+                    .rows
+                    .add(row);
+        }
+
+        /** The first round decides which groups there are. */
+        void accept(Rows rows, List<Integer> open, boolean isFirst) {
+            for (var row = rows.next(); row != null; row = rows.next()) {
+                Group group = isFirst
+                        ? groups.computeIfAbsent(GroupKeys.of(row, keyCount), _ -> newGroup())
+                        : groups.get(GroupKeys.of(row, keyCount));
+                if (group != null && isFirst) {
+                    group.rows.add(row);
+                }
+                for (int i = 0; group != null && i < group.scopes.length; i++) {
+                    if (group.scopes[i].subset.includes(hashPartOf(row))) {
+                        group.scopes[i].add(row);
+                    }
+                }
+            }
+            var counts = new CodeCounts();
+            int firstColumn = isFirst ? plainColumns : plain.outputs().size();
+            for (Group group : groups.values()) {
+                for (Scope scope : group.scopes) {
+                    summarize(scope, open, firstColumn, counts);
+                }
+            }
+        }
+
+        /** Each row has its group's summaries, so that a variant has them exactly when it has the group. */
+        Feed.Chunk result() {
+            List<@Nullable Object[]> rows = new ArrayList<>();
+            for (Group group : groups.values()) {
+                for (var sent : group.rows) {
+                    @Nullable Object[] row = Arrays.copyOf(sent, types.size());
+                    for (int summary = 0, column = plainColumns;
+                            summary < wanted.summaries().size();
+                            summary++) {
+                        for (Scope scope : group.scopes) {
+                            row[column++] = scope.values[summary];
+                        }
+                    }
+                    rows.add(row);
+                }
+            }
+            return Rounds.chunk(types, rows);
+        }
+    }
 
     Summarizer(Fragment fragment, Gathering.Summarized wanted, Function<Fragment, Feed> shards) {
         this.wanted = wanted;
@@ -79,6 +139,7 @@ final class Summarizer implements AutoCloseable {
         int plainCount = aggregates.size() - wanted.stateCount();
         this.states = aggregates.subList(plainCount, aggregates.size());
         this.plain = withoutStates(fragment, wanted);
+        this.plainColumns = plain.results().size();
         this.keyCount = fragment.outputs().size() - (isInParts() ? 1 : 0);
         this.mostTimes = wanted.summaries().stream()
                 .mapToInt(summary -> summary instanceof Summary.Distinct distinct ? distinct.times() : 0)
@@ -97,9 +158,9 @@ final class Summarizer implements AutoCloseable {
 
     /** Of the groups that were fetched. */
     DoubleStream distinctEstimates(Gathering.Rank.Distinct rank) {
-        return groups.values().stream().mapToDouble(group -> {
+        return parts.stream().flatMap(part -> part.groups.values().stream()).mapToDouble(group -> {
             double[] counts = rank.summaries().stream()
-                    .mapToDouble(summary -> (Long) requireNonNull(group.scopes.getFirst().values[summary]))
+                    .mapToDouble(summary -> (Long) requireNonNull(group.scopes[0].values[summary]))
                     .toArray();
             return new Frequencies(counts[0], counts[1], counts[2], counts[3]).estimate(rank.fraction());
         });
@@ -111,37 +172,38 @@ final class Summarizer implements AutoCloseable {
 
     /** The read's rows, of the chosen groups or of all. {@code fewRows} is empty if the sample is too small for rounds to pay. */
     Feed fetch(Optional<Chosen> chosen, OptionalInt fewRows) {
-        Optional<List<@Nullable Object[]>> leading = chosen.map(Chosen::rows);
+        searches = searches(fewRows);
         Fragment request = plain;
-        if (leading.isPresent()) {
-            emit(leading.get(), plain.results().size());
-            leading.get().forEach(this::groupOf);
-            request = only(Round.naming(plain, leading.get()));
+        if (chosen.isPresent()) {
+            parts.add(new Part());
+            chosen.get().rows().forEach(parts.getFirst()::addPlain);
+            request = only(Round.naming(plain, chosen.get().rows()));
+        } else if (searches.isEmpty()) {
+            return inOneRound();
         }
-        Map<Integer, QuantileSearch> searches = searches(fewRows);
         List<Integer> open = IntStream.range(0, states.size()).boxed().toList();
-        boolean isFirst = leading.isEmpty();
-        while (!open.isEmpty()) {
-            round(request, open, searches, isFirst);
-            request = request.withAggregates(List.of());
-            isFirst = false;
+        for (boolean isFirst = chosen.isEmpty(); !open.isEmpty(); isFirst = false) {
+            round(isFirst ? request : request.withAggregates(List.of()), open, isFirst);
             open = open.stream()
                     .filter(state ->
                             searches.containsKey(state) && !searches.get(state).isDone())
                     .toList();
         }
-        List<@Nullable Object[]> rows = new ArrayList<>();
-        for (Group group : groups.values()) {
-            // Each part has a row, so that a variant has the summaries exactly when it has the group.
-            group.parts.stream().forEach(part -> rows.add(summaryRow(group, part)));
-            if (rows.size() >= CHUNK_ROWS) {
-                emit(rows, types.size());
-                rows.clear();
-            }
-        }
-        emit(rows, types.size());
-        Queue<Feed.Chunk> chunks = result;
-        return chunks::poll;
+        return feedOf(Cores.map(parts, Part::result));
+    }
+
+    /** Each part's groups are let go of before its thread starts on another. */
+    private Feed inOneRound() {
+        List<Integer> all = IntStream.range(0, states.size()).boxed().toList();
+        return feedOf(Cores.map(cut(ask(plain, all, PASSING_ROW_BYTES)), rows -> {
+            var part = new Part();
+            part.accept(rows, all, true);
+            return part.result();
+        }));
+    }
+
+    private static Feed feedOf(List<Feed.Chunk> chunks) {
+        return new ArrayDeque<>(chunks)::poll;
     }
 
     /** The groups whose keys meet a condition each. One on a stored column drops rows before their values are counted. */
@@ -175,55 +237,64 @@ final class Summarizer implements AutoCloseable {
         return searches;
     }
 
-    /** Asks for the open states beside the request's own aggregates. The first round decides which groups there are. */
-    private void round(Fragment request, List<Integer> open, Map<Integer, QuantileSearch> searches, boolean isFirst) {
-        List<PartialAggregate> aggregates = new ArrayList<>(request.aggregates());
-        open.forEach(state ->
-                aggregates.add(searches.containsKey(state) ? searches.get(state).request() : states.get(state)));
-        int firstColumn = request.results().size();
-        try (Feed feed = shards.apply(request.withAggregates(aggregates))) {
-            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
-                reserve(chunk);
-                List<@Nullable Object[]> rows = chunk.rows();
-                if (isFirst) {
-                    emit(rows, firstColumn);
-                }
-                rows.forEach(row -> add(isFirst ? groupOf(row) : groups.get(GroupKeys.of(row, keyCount)), row));
-            }
+    private void round(Fragment request, List<Integer> open, boolean isFirst) {
+        List<Rows> rows = cut(ask(request, open, KEPT_ROW_BYTES));
+        while (parts.size() < rows.size()) {
+            parts.add(new Part());
         }
-        for (Group group : groups.values()) {
-            group.scopes.forEach(scope -> summarize(scope, open, searches, firstColumn));
-        }
+        List<Part> _ = Cores.map(IntStream.range(0, rows.size()).boxed().toList(), part -> {
+            parts.get(part).accept(rows.get(part), open, isFirst);
+            return parts.get(part);
+        });
         open.stream()
                 .filter(searches::containsKey)
                 .forEach(state -> requireNonNull(searches.get(state)).endRound());
     }
 
-    private Group groupOf(@Nullable Object[] row) {
-        return groups.computeIfAbsent(
-                GroupKeys.of(row, keyCount),
-                _ -> new Group(
-                        Arrays.asList(Arrays.copyOf(row, keyCount)),
-                        wanted.subsets().stream()
-                                .map(subset ->
-                                        new Scope(subset, wanted.summaries().size()))
-                                .toList(),
-                        new BitSet()));
-    }
-
-    private void add(@Nullable Group group, @Nullable Object[] row) {
-        if (group != null) {
-            long part = isInParts() ? (Long) requireNonNull(row[keyCount]) : 0;
-            group.parts.set((int) part);
-            group.scopes.stream().filter(scope -> scope.subset.includes(part)).forEach(scope -> scope.add(row));
+    /** Asks for the open states beside the request's own aggregates. */
+    private List<RowBatch> ask(Fragment request, List<Integer> open, int rowBytes) {
+        List<PartialAggregate> aggregates = new ArrayList<>(request.aggregates());
+        open.forEach(state ->
+                aggregates.add(searches.containsKey(state) ? searches.get(state).request() : states.get(state)));
+        List<RowBatch> batches = new ArrayList<>();
+        try (Feed feed = shards.apply(request.withAggregates(aggregates))) {
+            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
+                RowBatch batch = ((Feed.Chunk.Encoded) chunk).batch();
+                reserve((long) batch.getRowCount() * rowBytes + (long) STATE_GROWTH * batch.getSerializedSize());
+                batches.add(batch);
+            }
         }
+        return batches;
     }
 
-    private void summarize(Scope scope, List<Integer> open, Map<Integer, QuantileSearch> searches, int firstColumn) {
+    /** The rows in as many parts as there are, or at first in as many as they need. */
+    private List<Rows> cut(List<RowBatch> batches) {
+        long rows = batches.stream().mapToLong(RowBatch::getRowCount).sum();
+        long bytes = batches.stream().mapToLong(RowBatch::getSerializedSize).sum();
+        int count = !parts.isEmpty()
+                ? parts.size()
+                : keyCount == 0 ? 1 : (int) Math.max(KeyParts.countFor(rows), Math.min(rows, bytes / PART_BYTES));
+        var cut = new KeyParts(batches, keyCount, count);
+        return IntStream.range(0, count).mapToObj(cut::part).toList();
+    }
+
+    private Group newGroup() {
+        var scopes = new Scope[wanted.subsets().size()];
+        for (int i = 0; i < scopes.length; i++) {
+            scopes[i] = new Scope(wanted.subsets().get(i), wanted.summaries().size());
+        }
+        return new Group(scopes, new ArrayList<>(2));
+    }
+
+    private long hashPartOf(@Nullable Object[] row) {
+        return isInParts() ? (Long) requireNonNull(row[keyCount]) : 0;
+    }
+
+    private void summarize(Scope scope, List<Integer> open, int firstColumn, CodeCounts counts) {
         for (int i = 0; i < open.size(); i++) {
             QuantileSearch search = searches.get(open.get(i));
             if (search == null) {
-                countDistinct(scope, open.get(i), scope.states(firstColumn + i));
+                countDistinct(scope, open.get(i), scope.states(firstColumn + i), counts);
             } else {
                 search.accept(scope, scope.states(firstColumn + i), counts);
             }
@@ -231,10 +302,10 @@ final class Summarizer implements AutoCloseable {
         scope.endRound();
     }
 
-    private void countDistinct(Scope scope, int state, List<byte[]> parts) {
-        boolean wide = ValueCounts.hasWideCodes(
+    private void countDistinct(Scope scope, int state, List<byte[]> sent, CodeCounts counts) {
+        boolean isWide = ValueCounts.hasWideCodes(
                 states.get(state).arguments().getFirst().type());
-        long[] frequencies = DistinctValues.frequencies(parts, wide, mostTimes, counts);
+        long[] frequencies = DistinctValues.frequencies(sent, isWide, mostTimes, counts);
         for (int i = 0; i < scope.values.length; i++) {
             if (wanted.summaries().get(i) instanceof Summary.Distinct distinct && distinct.state() == state) {
                 scope.values[i] = frequencies[distinct.times()];
@@ -242,32 +313,7 @@ final class Summarizer implements AutoCloseable {
         }
     }
 
-    private @Nullable Object[] summaryRow(Group group, long part) {
-        @Nullable Object[] row = Arrays.copyOf(group.key.toArray(), types.size());
-        row[keyCount] = isInParts() ? part : null;
-        int column = types.size() - group.scopes.size() * wanted.summaries().size();
-        for (int summary = 0; summary < wanted.summaries().size(); summary++) {
-            for (Scope scope : group.scopes) {
-                row[column++] = scope.values[summary];
-            }
-        }
-        return row;
-    }
-
-    /** Adds the first columns of some rows to the result. */
-    private void emit(List<@Nullable Object[]> rows, int columns) {
-        result.add(Rounds.chunk(
-                types,
-                rows.stream()
-                        .<@Nullable Object[]>map(row -> Arrays.copyOf(Arrays.copyOf(row, columns), types.size()))
-                        .toList()));
-    }
-
-    private void reserve(Feed.Chunk chunk) {
-        long bytes = (long) chunk.rowCount() * ROW_BYTES
-                + (chunk instanceof Feed.Chunk.Encoded(RowBatch batch)
-                        ? (long) STATE_GROWTH * batch.getSerializedSize()
-                        : 0);
+    private void reserve(long bytes) {
         reservedBytes += bytes;
         if (reservedBytes > LARGE_BYTES && !hasTurn) {
             hasTurn = Uninterruptibles.tryAcquireUninterruptibly(LARGE_READS, PATIENCE);

@@ -181,11 +181,11 @@ final class Reads {
     /** By these, each variant of the query picks its rows: the pipeline's exclusions, and last the hash part. */
     private List<Scalar> selectors(Pipeline pipeline) {
         int parts = partsOf(pipeline);
-        return parts == 1
-                ? pipeline.exclusions()
-                : Trees.append(
-                        pipeline.exclusions(),
-                        Scalars.call("&", Columns.HASH, new Constant(parts - 1L, SqlType.BIGINT)));
+        return parts == 1 ? pipeline.exclusions() : Trees.append(pipeline.exclusions(), hashPart(parts));
+    }
+
+    static Scalar hashPart(int parts) {
+        return Scalars.call("&", Columns.HASH, new Constant(parts - 1L, SqlType.BIGINT));
     }
 
     /** A read with {@link #selectors} has them as its last outputs, and is hidden behind the filter that tests them. */

@@ -124,6 +124,8 @@ class SplitQueriesTest extends OnCrawlTables {
                 SELECT host, count(*), max(url) FROM docs # GROUP BY 1 HAVING count(*) >= 40
                 SELECT bytes % 90, ok, sum(score - 20) FROM docs # GROUP BY 1, 2 HAVING sum(score - 20) > 400
                 SELECT count(*) FROM (SELECT DISTINCT host FROM docs # LIMIT 7) t
+                SELECT bytes + i * 10000, count(DISTINCT host), sum(cost) FROM docs #, generate_series(1, 12) i GROUP BY 1
+                SELECT bytes + i * 10000, count(DISTINCT host), percentile_disc(0.5) WITHIN GROUP (ORDER BY score) FROM docs #, generate_series(1, 12) i GROUP BY 1
                 """.lines();
     }
 
