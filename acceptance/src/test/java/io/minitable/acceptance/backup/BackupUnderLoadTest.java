@@ -131,7 +131,9 @@ class BackupUnderLoadTest {
                 "ALTER TABLE docs ADD COLUMN late int DEFAULT 7",
                 "ALTER TABLE docs RENAME COLUMN id TO number",
                 "DROP TABLE doomed",
-                "CALL minitable.split_tablet('docs', '7500')");
+                "CALL minitable.split_tablet('docs', '7500')",
+                "CALL minitable.split_tablet('docs', '7600')",
+                "CALL minitable.merge_tablet('docs', '7500')");
         List<String> last = source.query(
                         "SELECT tablet_id, leader, replicas FROM minitable.tablets WHERE table_name = 'docs'")
                 .getLast();

@@ -44,7 +44,7 @@ class ForcedRecoveryTest {
                     .until(() -> cluster.value("SELECT count(*) FROM minitable.nodes WHERE state <> 'up'")
                                     .equals("0")
                             && cluster.value("SELECT detail FROM minitable.tablets")
-                                    .contains("tablet-1:"));
+                                    .matches("(?=.*tablet-1:)(?=.*tablet-2 is down)(?=.*tablet-3 is down).*"));
             assertThat(cluster.value("SELECT state FROM minitable.tablets")).isEqualTo("unavailable");
 
             try (Connection connection = cluster.connect();

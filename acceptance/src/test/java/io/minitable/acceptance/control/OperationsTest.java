@@ -55,6 +55,45 @@ class OperationsTest {
     }
 
     @Test
+    void aLoadedTableMergesIntoOneTabletWhileAServerIsKilled(@TempDir Path history) throws Exception {
+        try (LoadedCluster loaded = new LoadedCluster(4, Map.of("sample.retention", "5s"), history)) {
+            TestCluster cluster = loaded.cluster;
+            String merge = "CALL minitable.merge_%s('docs', '~')";
+            cluster.execute("CALL minitable.split_shard('docs', 'net.')", merge.formatted("shard"));
+            cluster.execute(merge.formatted("tablet"), merge.formatted("tablet"));
+
+            cluster.kill(cluster.node("tablet-1"));
+            cluster.restart();
+            while (cluster.query("SELECT tablet_id FROM minitable.tablets WHERE table_name = 'docs'").size() > 1) {
+                cluster.execute(merge.formatted("tablet"));
+            }
+
+            loaded.awaitRepaired();
+            loaded.awaitProgress();
+            loaded.assertPromisesKept();
+        }
+    }
+
+    @Test
+    void aLightTableIsScannedHoweverItIsCutAndOnceEmptiedShedsItsTablets() throws Exception {
+        Map<String, String> eager = Map.of(
+                "controller.split_bytes", "64kB", "controller.merge_patience", "3s", "gateway.max_scan_tablets", "2");
+        try (TestCluster cluster = TestCluster.start(3, 1, eager)) {
+            cluster.execute(
+                    "CREATE TABLE events (id bigint PRIMARY KEY, body text)",
+                    "INSERT INTO events SELECT i, md5(i::text) FROM generate_series(1, 5000) i");
+            String tablets = "SELECT count(*) FROM minitable.tablets";
+            patiently().until(() -> Integer.parseInt(cluster.value(tablets)) > 4);
+            patiently().until(() -> cluster.value("SELECT count(*) FROM events").equals("5000"));
+
+            patiently().untilAsserted(() -> cluster.execute("DELETE FROM events WHERE id <= 4990"));
+
+            patiently().until(() -> cluster.value(tablets).equals("1"));
+            assertThat(cluster.value("SELECT sum(id) FROM events")).isEqualTo("49955");
+        }
+    }
+
+    @Test
     void aHotLastTabletSplitsUnderRisingKeys() throws Exception {
         Map<String, String> eager =
                 Map.of("controller.split_writes_per_second", "100", "controller.split_patience", "1s");

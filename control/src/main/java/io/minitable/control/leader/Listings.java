@@ -54,10 +54,17 @@ final class Listings {
         if (routes.isEmpty()) {
             throw term.tryAgain();
         }
-        return LocateResponse.newBuilder()
-                .addAllRoutes(routes)
-                .addAllAbandonedTabletIds(table.abandonedIds())
-                .build();
+        LocateResponse.Builder response =
+                LocateResponse.newBuilder().addAllRoutes(routes).addAllAbandonedTabletIds(table.abandonedIds());
+        if (request.getWantsSize()) {
+            List<TabletReport> reports = table.tablets().stream()
+                    .map(entry -> tablets.status(entry.getTablet().getTabletId()).report())
+                    .toList();
+            if (reports.stream().allMatch(TabletReport::getMeasured)) {
+                response.setTableBytes(reports.stream().mapToLong(TabletReport::getBytes).sum());
+            }
+        }
+        return response.build();
     }
 
     List<TabletRoute> routes(long tableId) {

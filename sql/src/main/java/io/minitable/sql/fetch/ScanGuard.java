@@ -1,20 +1,58 @@
 package io.minitable.sql.fetch;
 
+import io.minitable.rpc.cluster.Cluster;
+import java.util.concurrent.CompletableFuture;
+import io.minitable.rpc.cluster.ControllerChannel;
+import java.time.Duration;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.protocol.LocateRequest;
+import io.minitable.rpc.methods.RoutingMethods;
+import io.minitable.sql.tree.Table.Stored;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 
 /** Keeps a query that forgot its sample from scanning a huge source, or a large table from being read as a small one. */
-public record ScanGuard(int maxTablets, int maxSmallRows) {
-    public static ScanGuard from(Settings settings) {
-        return new ScanGuard(
-                settings.orZero().count("gateway.max_scan_tablets", 200),
-                settings.orZero().count("gateway.small_table_rows", 100_000));
+final class ScanGuard {
+    private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration SIZE_LIFETIME = Duration.ofSeconds(2);
+
+    private final ControllerChannel controllers;
+    private final int maxTablets;
+    private final long freeBytes;
+    private final int maxSmallRows;
+    private final LoadingCache<Long, CompletableFuture<Boolean>> lightByTable =
+            CacheBuilder.newBuilder().expireAfterWrite(SIZE_LIFETIME).build(CacheLoader.from(this::isLight));
+
+    ScanGuard(Environment environment, Cluster cluster) {
+        Settings settings = environment.settings().orZero();
+        this.controllers = new ControllerChannel(environment, cluster);
+        this.maxTablets = settings.count("gateway.max_scan_tablets", 200);
+        this.freeBytes = settings.bytes("gateway.free_scan_bytes", 1L << 30);
+        this.maxSmallRows = settings.count("gateway.small_table_rows", 100_000);
     }
 
-    void check(String table, int tablets, boolean allowLargeScans) {
-        if (tablets > maxTablets && !allowLargeScans) {
+    int maxTablets() {
+        return maxTablets;
+    }
+
+    /** A table whose size is not known is taken for heavy. */
+    private CompletableFuture<Boolean> isLight(long tableId) {
+        LocateRequest request = LocateRequest.newBuilder().setTableId(tableId).setWantsSize(true).build();
+        return controllers
+                .call(RoutingMethods.LOCATE, request, SIZE_TIMEOUT)
+                .thenApply(response -> response.hasTableBytes() && response.getTableBytes() < freeBytes)
+                .exceptionally(_ -> false);
+    }
+
+    /** It blocks for a moment if the tablets are too many, since they may hold next to nothing. */
+    void check(Stored table, int tablets, boolean allowLargeScans) {
+        if (tablets > maxTablets && !allowLargeScans && !Futures.await(lightByTable.getUnchecked(table.id()))) {
             throw SqlState.LIMIT_EXCEEDED.error(
-                    "this query would scan more than " + maxTablets + " tablets of \"" + table + "\"",
+                    "this query would scan more than " + maxTablets + " tablets of \"" + table.name() + "\"",
                     "Restrict the primary key, SET minitable.sample = '1%', or SET minitable.allow_large_scans = on.");
         }
     }

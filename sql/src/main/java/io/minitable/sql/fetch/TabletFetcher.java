@@ -81,9 +81,8 @@ final class TabletFetcher {
             Cancellation cancellation) {
         List<Snapshot.Piece> pieces = inReadingOrder(read, inKeyOrder);
         boolean mayStopEarly = mayStopEarly(read);
-        String table = read.table().name();
         if (!mayStopEarly) {
-            guard.check(table, pieces.size() - read.ranges().size() + 1, options.allowLargeScans());
+            guard.check(read.table(), pieces.size() - read.ranges().size() + 1, options.allowLargeScans());
         }
         var rowCounts = new AtomicLongArray(pieces.size());
         List<Function<Cancellation, Feed>> parts = IntStream.range(0, pieces.size())
@@ -96,7 +95,7 @@ final class TabletFetcher {
                                     >= read.enough().rows()) {
                         return () -> null;
                     }
-                    guard.check(table, piece - read.ranges().size() + 2, options.allowLargeScans());
+                    guard.check(read.table(), piece - read.ranges().size() + 2, options.allowLargeScans());
                     Spools.Spool rows = fetch(read, pieces.get(piece), options.trace(), stop);
                     rowCounts.set(piece, rows.rowCount());
                     return rows;
