@@ -50,7 +50,7 @@ Of the seeds from 9,000,000, four failed.
 
 | seed | kind | what |
 | --- | --- | --- |
-| 9032835, 9081123 | disaster | A silent loss. A drain took effect while the copies were made, so the restored catalog omitted the one sample server that later saw the lost writes. `Replicas.reconcile` deleted its store, and its witness with it. Proposed: a replica that loses its shard first hands its lineages to `HistoryKeeper`, and is set aside on a fork. The simulator's excuse for shards that changed may hide more of this kind. |
+| 9032835, 9081123 | disaster | A silent loss. A drain took effect while the copies were made, so the restored catalog omitted the one sample server that later saw the lost writes. `Replicas.reconcile` deleted its store, and its witness with it. Mended, with more of its kind, in [lineages.md](lineages.md#witnesses-that-were-deleted-unheard). |
 | 9058719 | disaster | An age was understated by over a second. Traced later, with 9201235, in [cluster-clock.md](cluster-clock.md#two-clocks-and-the-rule-that-replaced-the-special-cases). |
 | 9024017 | ordinary | One client's put overtook its earlier update of the key. The update had been given up as unknown, and a split then gave its keys a new client id, so nothing ruled out a late copy. That came with 5af04de4. Since 2cfde16a a queue that has left a write in doubt keeps its id through splits. On paper, a force that then rejoins those tablets, or a new id after `sequence_taken`, can still misorder writes. |
 

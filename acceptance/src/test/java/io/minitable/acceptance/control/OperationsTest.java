@@ -64,7 +64,9 @@ class OperationsTest {
 
             cluster.kill(cluster.node("tablet-1"));
             cluster.restart();
-            while (cluster.query("SELECT tablet_id FROM minitable.tablets WHERE table_name = 'docs'").size() > 1) {
+            while (cluster.query("SELECT tablet_id FROM minitable.tablets WHERE table_name = 'docs'")
+                            .size()
+                    > 1) {
                 cluster.execute(merge.formatted("tablet"));
             }
 

@@ -75,7 +75,7 @@ final class Operator implements Crowd.Member {
     }
 
     private void act(Connection connection, Statement statement) throws SQLException {
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(13)) {
             case 0 -> call(statement, "split_tablet", "'ledger', '" + Ledger.anyKey(random) + "'");
             case 1, 2 -> moveTablet(connection, statement);
             case 3 ->
@@ -90,6 +90,8 @@ final class Operator implements Crowd.Member {
                 statement.execute("ALTER TABLE ledger ADD COLUMN c" + evidence.newTag() + " integer DEFAULT 7");
                 evidence.count("commands, ADD COLUMN");
             }
+            case 9, 10 -> call(statement, "merge_tablet", "'ledger', '" + Ledger.anyKey(random) + "'");
+            case 11 -> call(statement, "merge_shard", "'ledger', '" + Ledger.anyKey(random) + "'");
             default -> audit(connection);
         }
     }

@@ -27,7 +27,15 @@ class QueryFaultsTest {
         cluster = TestCluster.start(
                 3,
                 2,
-                Map.of("gateway.max_scan_tablets", "12", "gateway.free_scan_bytes", "0", "gateway.spool_memory", "1kB", "gateway.two_round_rows", "0"));
+                Map.of(
+                        "gateway.max_scan_tablets",
+                        "12",
+                        "gateway.free_scan_bytes",
+                        "0",
+                        "gateway.spool_memory",
+                        "1kB",
+                        "gateway.two_round_rows",
+                        "0"));
         Analyst.createNumbers(cluster, "numbers", ROWS);
     }
 

@@ -58,10 +58,12 @@ final class Listings {
                 LocateResponse.newBuilder().addAllRoutes(routes).addAllAbandonedTabletIds(table.abandonedIds());
         if (request.getWantsSize()) {
             List<TabletReport> reports = table.tablets().stream()
-                    .map(entry -> tablets.status(entry.getTablet().getTabletId()).report())
+                    .map(entry ->
+                            tablets.status(entry.getTablet().getTabletId()).report())
                     .toList();
             if (reports.stream().allMatch(TabletReport::getMeasured)) {
-                response.setTableBytes(reports.stream().mapToLong(TabletReport::getBytes).sum());
+                response.setTableBytes(
+                        reports.stream().mapToLong(TabletReport::getBytes).sum());
             }
         }
         return response.build();

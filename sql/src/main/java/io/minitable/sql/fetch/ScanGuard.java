@@ -1,19 +1,19 @@
 package io.minitable.sql.fetch;
 
-import io.minitable.rpc.cluster.Cluster;
-import java.util.concurrent.CompletableFuture;
-import io.minitable.rpc.cluster.ControllerChannel;
-import java.time.Duration;
-import io.minitable.rpc.Environment;
-import io.minitable.rpc.Futures;
-import io.minitable.protocol.LocateRequest;
-import io.minitable.rpc.methods.RoutingMethods;
-import io.minitable.sql.tree.Table.Stored;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.LocateRequest;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.methods.RoutingMethods;
+import io.minitable.sql.tree.Table.Stored;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps a query that forgot its sample from scanning a huge source, or a large table from being read as a small one. */
 final class ScanGuard {
@@ -41,7 +41,10 @@ final class ScanGuard {
 
     /** A table whose size is not known is taken for heavy. */
     private CompletableFuture<Boolean> isLight(long tableId) {
-        LocateRequest request = LocateRequest.newBuilder().setTableId(tableId).setWantsSize(true).build();
+        LocateRequest request = LocateRequest.newBuilder()
+                .setTableId(tableId)
+                .setWantsSize(true)
+                .build();
         return controllers
                 .call(RoutingMethods.LOCATE, request, SIZE_TIMEOUT)
                 .thenApply(response -> response.hasTableBytes() && response.getTableBytes() < freeBytes)
