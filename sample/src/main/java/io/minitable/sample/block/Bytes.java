@@ -85,6 +85,18 @@ public final class Bytes {
         return (long) LONGS.get(array, offset);
     }
 
+    public static void putChar(byte[] array, int offset, char value) {
+        CHARS.set(array, offset, value);
+    }
+
+    public static void putInt(byte[] array, int offset, int value) {
+        INTS.set(array, offset, value);
+    }
+
+    public static void putLong(byte[] array, int offset, long value) {
+        LONGS.set(array, offset, value);
+    }
+
     public Bytes slice(int from, int length) {
         return array == null ? of(segment.asSlice(from, length)) : new Bytes(array, start + from, segment, length);
     }
@@ -110,27 +122,11 @@ public final class Bytes {
         return array == null ? segment.get(LONG, offset) : longAt(array, start + offset);
     }
 
-    public void setByte(int offset, byte value) {
-        if (array == null) {
-            segment.set(JAVA_BYTE, offset, value);
-        } else {
-            array[start + offset] = value;
-        }
-    }
-
-    public void setChar(int offset, char value) {
-        if (array == null) {
-            segment.set(CHAR, offset, value);
-        } else {
-            CHARS.set(array, start + offset, value);
-        }
-    }
-
     public void setInt(int offset, int value) {
         if (array == null) {
             segment.set(INT, offset, value);
         } else {
-            INTS.set(array, start + offset, value);
+            putInt(array, start + offset, value);
         }
     }
 
@@ -138,7 +134,7 @@ public final class Bytes {
         if (array == null) {
             segment.set(LONG, offset, value);
         } else {
-            LONGS.set(array, start + offset, value);
+            putLong(array, start + offset, value);
         }
     }
 

@@ -5,7 +5,6 @@ import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.IntegerColumn;
-import io.minitable.sample.block.Nulls;
 import io.minitable.sql.type.SqlType;
 import java.util.Optional;
 
@@ -65,29 +64,29 @@ record Axis(Scale scale, long first, long last) {
     void addSlots(BlockColumn column, Selection selection, int stride, int[] index) {
         long[] words = new long[Math.min(selection.count, Words.BATCH)];
         long beforeFirst = (first - 1) * scale.grain;
+        byte[] isNull = new byte[words.length];
         int lastSlot = (int) slots() - 1;
         for (int from = 0; from < selection.count; from += words.length) {
             int count = Math.min(words.length, selection.count - from);
             Words.read(column, selection.rows, from, count, words);
             if (column.nulls().any()) {
-                replaceNulls(column.nulls(), selection.rows, from, count, beforeFirst, words);
+                column.nulls().flags(selection.rows, from, count, isNull);
+                Words.replace(words, isNull, count, beforeFirst);
             }
             long origin = beforeFirst;
             if (scale.grain > 1) {
+                // The reciprocal is rounded down, so a quotient is at most one short.
+                long reciprocal = Long.divideUnsigned(-1, scale.grain);
                 for (int i = 0; i < count; i++) {
-                    words[i] = (words[i] - beforeFirst) / scale.grain;
+                    long value = words[i] - beforeFirst;
+                    long quotient = Math.unsignedMultiplyHigh(value, reciprocal);
+                    words[i] = quotient + ((scale.grain - 1 - (value - quotient * scale.grain)) >>> 63);
                 }
                 origin = 0;
             }
             for (int i = 0; i < count; i++) {
                 index[from + i] += stride * Math.max(0, Math.min((int) (words[i] - origin), lastSlot));
             }
-        }
-    }
-
-    private static void replaceNulls(Nulls nulls, int[] rows, int from, int count, long replacement, long[] words) {
-        for (int i = 0; i < count; i++) {
-            words[i] ^= (words[i] ^ replacement) & -Words.nullBit(nulls, rows[from + i]);
         }
     }
 

@@ -145,7 +145,7 @@ final class BlockResult implements DerivedCache.Entry {
             min = Math.min(min, Gather.least(old.column));
             max = Math.max(max, Gather.greatest(old.column));
         }
-        var column = new ColumnWriter(derivation.result.form(), rowCount, min, max, Memory.HEAP::allocate);
+        var column = new ColumnWriter(derivation.result.form(), rowCount, min, max, byte[]::new);
         if (old != null) {
             int[] kept = Bitmaps.rows(old.rows);
             Gather.copyWords(old.column, kept, kept, kept.length, column);

@@ -14,16 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a column of words that lie between known bounds. It touches only the rows that it is given. */
 final class ColumnWriter {
+    /** A product with this has the lowest bits of eight bytes side by side at its top. */
+    private static final long FLAGS_TO_BITS = 0x0102_0408_1020_4080L;
+
     private final Form form;
     private final int rowCount;
     private final long min;
     private final long max;
     private final int width;
-    private final Bytes memory;
+    private final byte[] memory;
     private final long[] nulls;
 
     /** The bounds mean nothing for floats. If {@code min} is above {@code max}, every row is NULL. */
-    ColumnWriter(Form form, int rowCount, long min, long max, IntFunction<Bytes> allocator) {
+    ColumnWriter(Form form, int rowCount, long min, long max, IntFunction<byte[]> allocator) {
         boolean isBounded = form != Form.REAL && form != Form.DOUBLE && min <= max;
         this.form = form;
         this.rowCount = rowCount;
@@ -46,18 +49,23 @@ final class ColumnWriter {
         return min;
     }
 
-    /** Makes the rows from position {@code from} NULL where their flag is 1, and mends their words. */
+    /** Makes the rows from position {@code from} NULL where their flag is 1, and mends their words. The position is a multiple of
+     * {@link Words#BATCH}, and there are that many flags. */
     void setNulls(int[] rows, int from, int count, byte[] flags, long[] words) {
-        for (int i = 0; i < count; i++) {
-            words[i] ^= (words[i] ^ min) & -flags[i];
-        }
-        for (int i = 0; i < count; ) {
-            int word = rows[from + i] >>> 6;
-            long bits = 0;
-            for (; i < count && rows[from + i] >>> 6 == word; i++) {
-                bits |= (long) flags[i] << rows[from + i];
+        long any = 0;
+        for (int i = 0; i < count; i += Long.BYTES) {
+            long eight = Bytes.longAt(flags, i) & (-1L >>> (Byte.SIZE * Math.max(0, i + Long.BYTES - count)));
+            any |= eight;
+            if (Selection.isAll(rows)) {
+                nulls[(from + i) >>> 6] |= (eight * FLAGS_TO_BITS >>> 56) << (from + i);
+            } else {
+                for (; eight != 0; eight &= eight - 1) {
+                    Bitmaps.set(nulls, rows[from + i + Long.numberOfTrailingZeros(eight) / Byte.SIZE]);
+                }
             }
-            nulls[word] |= bits;
+        }
+        if (any != 0) {
+            Words.replace(words, flags, count, min);
         }
     }
 
@@ -69,9 +77,9 @@ final class ColumnWriter {
     /** Strings need the dictionary of their codes. */
     BlockColumn finish(@Nullable Dictionary dictionary) {
         if (form == Form.REAL || form == Form.DOUBLE) {
-            return WrappedColumns.floats(memory, rowCount, width, nulls);
+            return WrappedColumns.floats(Bytes.of(memory), rowCount, width, nulls);
         }
-        IntegerColumn words = WrappedColumns.integers(memory, rowCount, width, min, max, nulls);
+        IntegerColumn words = WrappedColumns.integers(Bytes.of(memory), rowCount, width, min, max, nulls);
         return form == Form.INTEGER ? words : new CodedColumn(words, Objects.requireNonNull(dictionary));
     }
 }

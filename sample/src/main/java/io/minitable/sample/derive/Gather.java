@@ -81,14 +81,12 @@ final class Gather {
     static void copyWords(BlockColumn source, int[] from, int[] to, int count, ColumnWriter out) {
         Nulls nulls = source.nulls();
         long[] words = new long[Math.min(count, Words.BATCH)];
-        byte[] isNull = new byte[words.length];
+        byte[] isNull = new byte[Words.BATCH];
         for (int start = 0; start < count; start += words.length) {
             int batch = Math.min(words.length, count - start);
             Words.read(source, from, start, batch, words);
             if (nulls.any()) {
-                for (int i = 0; i < batch; i++) {
-                    isNull[i] = (byte) Words.nullBit(nulls, from[start + i]);
-                }
+                nulls.flags(from, start, batch, isNull);
                 out.setNulls(to, start, batch, isNull, words);
             }
             out.write(to, start, batch, words);

@@ -151,7 +151,7 @@ final class LookupTable {
     private BlockColumn column(int[] index, Selection selection, boolean hasNulls, Scratch memory) {
         var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory::allocate);
         long[] batch = new long[Math.min(index.length, Words.BATCH)];
-        byte[] isNull = new byte[batch.length];
+        byte[] isNull = new byte[Words.BATCH];
         for (int from = 0; from < index.length; from += batch.length) {
             int count = Math.min(batch.length, index.length - from);
             for (int i = 0; i < count; i++) {

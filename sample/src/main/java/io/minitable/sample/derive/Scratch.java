@@ -1,8 +1,6 @@
 package io.minitable.sample.derive;
 
 import io.minitable.sample.block.Block;
-import io.minitable.sample.block.Bytes;
-import io.minitable.sample.block.Memory;
 import io.minitable.sample.block.WrappedColumns;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,12 +23,12 @@ final class Scratch {
             .toArray();
 
     private final Pool pool;
-    private final List<Bytes> taken = new ArrayList<>();
+    private final List<byte[]> taken = new ArrayList<>();
 
     /** Any thread may use it. */
     static final class Pool {
-        private final List<BlockingDeque<Bytes>> idle = IntStream.range(0, SIZES.length)
-                .<BlockingDeque<Bytes>>mapToObj(_ -> new LinkedBlockingDeque<>(MAX_IDLE_OF_A_SIZE))
+        private final List<BlockingDeque<byte[]>> idle = IntStream.range(0, SIZES.length)
+                .<BlockingDeque<byte[]>>mapToObj(_ -> new LinkedBlockingDeque<>(MAX_IDLE_OF_A_SIZE))
                 .toList();
     }
 
@@ -46,19 +44,19 @@ final class Scratch {
         return sizeClass;
     }
 
-    Bytes allocate(int bytes) {
+    byte[] allocate(int bytes) {
         int sizeClass = classOf(bytes);
         if (sizeClass == SIZES.length || taken.size() == MAX_TAKEN) {
-            return Memory.HEAP.allocate(bytes);
+            return new byte[bytes];
         }
-        Bytes idle = pool.idle.get(sizeClass).pollFirst();
-        taken.add(idle == null ? Memory.HEAP.allocate(SIZES[sizeClass]) : idle);
-        return taken.getLast().slice(0, bytes);
+        byte[] idle = pool.idle.get(sizeClass).pollFirst();
+        taken.add(idle == null ? new byte[SIZES[sizeClass]] : idle);
+        return taken.getLast();
     }
 
     void release() {
-        for (Bytes each : taken) {
-            var _ = pool.idle.get(classOf(each.size())).offerFirst(each);
+        for (byte[] each : taken) {
+            var _ = pool.idle.get(classOf(each.length)).offerFirst(each);
         }
         taken.clear();
     }

@@ -6,7 +6,6 @@ import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.FloatColumn;
 import io.minitable.sample.block.IntegerColumn;
-import io.minitable.sample.block.Nulls;
 
 /** Moves words between arrays and the chosen rows of a column's memory. */
 final class Words {
@@ -26,13 +25,15 @@ final class Words {
         }
     }
 
-    /** 1 if the row is NULL and 0 if not, for loops that would guess a branch wrongly. */
-    static long nullBit(Nulls nulls, int row) {
-        return nulls.word(row >>> 6) >>> row & 1;
+    /** Gives a value to the first {@code count} words whose flag is 1, without a branch that would be guessed wrongly. */
+    static void replace(long[] words, byte[] flags, int count, long replacement) {
+        for (int i = 0; i < count; i++) {
+            words[i] ^= (words[i] ^ replacement) & -flags[i];
+        }
     }
 
-    /** The reverse of {@link #read}. */
-    static void write(Bytes values, int width, long base, int[] rows, int from, int count, long[] words) {
+    /** The reverse of {@link #read}. Each loop is a method, so that it is compiled by itself. */
+    static void write(byte[] values, int width, long base, int[] rows, int from, int count, long[] words) {
         switch (width) {
             case 0 -> {}
             case 1 -> writeBytes(values, base, rows, from, count, words);
@@ -42,29 +43,27 @@ final class Words {
         }
     }
 
-    // Each loop is a method, since the compiler does not inline the accessors in a branch that it has seldom seen.
-
-    private static void writeBytes(Bytes values, long base, int[] rows, int from, int count, long[] words) {
+    private static void writeBytes(byte[] values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setByte(rows[from + i], (byte) (words[i] - base));
+            values[rows[from + i]] = (byte) (words[i] - base);
         }
     }
 
-    private static void writeChars(Bytes values, long base, int[] rows, int from, int count, long[] words) {
+    private static void writeChars(byte[] values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setChar(rows[from + i] * Character.BYTES, (char) (words[i] - base));
+            Bytes.putChar(values, rows[from + i] * Character.BYTES, (char) (words[i] - base));
         }
     }
 
-    private static void writeInts(Bytes values, long base, int[] rows, int from, int count, long[] words) {
+    private static void writeInts(byte[] values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setInt(rows[from + i] * Integer.BYTES, (int) (words[i] - base));
+            Bytes.putInt(values, rows[from + i] * Integer.BYTES, (int) (words[i] - base));
         }
     }
 
-    private static void writeLongs(Bytes values, int[] rows, int from, int count, long[] words) {
+    private static void writeLongs(byte[] values, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
-            values.setLong(rows[from + i] * Long.BYTES, words[i]);
+            Bytes.putLong(values, rows[from + i] * Long.BYTES, words[i]);
         }
     }
 }

@@ -29,6 +29,9 @@ final class ShardQuery implements PageSource<ShardSession> {
     /** A scan of more rows than this takes long. */
     static final long HEAVY_ROWS = 500_000;
 
+    /** Each page of a long result is a round trip. */
+    private static final int LATER_PAGE_BYTES = 4 * PAGE_BYTES;
+
     /** About how much larger a fragment is as objects than as a message. */
     private static final long HEAP_BYTES_PER_QUERY_BYTE = 8;
 
@@ -76,7 +79,7 @@ final class ShardQuery implements PageSource<ShardSession> {
             return firstPage(session, fragment.get(), view());
         }
         try {
-            return results == null ? page(session.worker().nextPage(PAGE_BYTES)) : page(results);
+            return results == null ? page(session.worker().nextPage(PAGE_BYTES)) : page(results, LATER_PAGE_BYTES);
         } catch (Unsupported tooLate) {
             return fallBack(session, fragment.get(), view(), tooLate).toBuilder()
                     .setRestarted(true)
@@ -95,7 +98,7 @@ final class ShardQuery implements PageSource<ShardSession> {
                                 fragment,
                                 HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize())
                         : query.run(fragment);
-                return page(results);
+                return page(results, PAGE_BYTES);
             });
         } catch (Unsupported cause) {
             return fallBack(session, fragment, rows, cause);
@@ -109,8 +112,8 @@ final class ShardQuery implements PageSource<ShardSession> {
         return page(FallbackQuery.firstPage(session.worker(), fragment, rows));
     }
 
-    private QueryPage page(Results rows) {
-        return page(rows.next(PAGE_BYTES), rows.hasMore())
+    private QueryPage page(Results rows, int pageBytes) {
+        return page(rows.next(pageBytes), rows.hasMore())
                 .setRefreshed(rows.reused())
                 .build();
     }

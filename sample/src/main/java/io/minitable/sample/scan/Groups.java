@@ -305,7 +305,7 @@ final class Groups {
             return switch (Domain.of(keys.get(position))) {
                 case INTEGER -> ResultColumns.integers(from, count, nulls, number);
                 case FLOAT -> ResultColumns.floats(from, count, nulls, number);
-                default -> new IndirectColumn(ResultColumns.integers(from, count, nulls, number), pool::string);
+                default -> new IndirectColumn(ResultColumns.integers(from, count, nulls, number), pool.strings());
             };
         }
     }

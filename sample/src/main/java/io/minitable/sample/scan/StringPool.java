@@ -12,6 +12,7 @@ import io.minitable.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,10 +136,14 @@ final class StringPool {
         return number[0];
     }
 
-    synchronized byte[] string(long number) {
-        return number < adoptedCount
-                ? requireNonNull(adopted).get((int) number)
-                : requireNonNull(own).get((int) number - adoptedCount);
+    /** The strings of the numbers that it has given out so far. */
+    synchronized LongFunction<byte[]> strings() {
+        Dictionary first = adopted;
+        Dictionary rest = own;
+        int firstCount = adoptedCount;
+        return number -> number < firstCount
+                ? requireNonNull(first).get((int) number)
+                : requireNonNull(rest).get((int) number - firstCount);
     }
 
     /** For the numbers that it has given out so far. */

@@ -121,6 +121,9 @@ final class ValueTallies implements Accumulator {
             long place = values[i] - run.first;
             if (place >= 0 && place < run.counts.length) {
                 run.counts[(int) place] += counts[i];
+            } else if (left > 0 && rest.values[left - 1] == values[i] && rest.groups[left - 1] == groups[i]) {
+                // Rows in order of key often repeat the one before.
+                rest.counts[left - 1] += counts[i];
             } else {
                 rest.groups[left] = groups[i];
                 rest.values[left] = values[i];
@@ -202,6 +205,9 @@ final class ValueTallies implements Accumulator {
     public void merge(Accumulator other, int[] into) {
         var more = (ValueTallies) other;
         countRows(more.rowCount);
+        if (!pairs.hasRoom(more.pairs.taken())) {
+            rebuild(more.pairs.taken());
+        }
         for (int group = 0; group < Math.min(more.runs.length, into.length); group++) {
             merge(into[group], more.runs[group]);
         }
