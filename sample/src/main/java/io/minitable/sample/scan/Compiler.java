@@ -1,6 +1,7 @@
 package io.minitable.sample.scan;
 
 import io.minitable.core.Cells;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -98,8 +99,19 @@ final class Compiler {
     boolean isBetterWhole(Scalar scalar, int derivedBefore) {
         return derived > derivedBefore
                 && scalar instanceof Call call
-                && (isChoice(call) || call.name().equals("and") || call.name().equals("or"))
+                && (isChoice(call)
+                        || isSearch(call)
+                        || call.name().equals("and")
+                        || call.name().equals("or"))
                 && Trees.variables(scalar).size() == 1;
+    }
+
+    /** Whether it tests for a part of a text, which takes less than finding its place. */
+    private static boolean isSearch(Call call) {
+        return call.name().equals(">")
+                && call.arguments().getFirst() instanceof Call place
+                && place.name().equals("strpos")
+                && call.arguments().getLast().equals(Scalars.integer(0));
     }
 
     static @Nullable Expression constant(Constant constant, int scale) {

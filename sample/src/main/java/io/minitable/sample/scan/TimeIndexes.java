@@ -2,7 +2,6 @@ package io.minitable.sample.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.Slice;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * block. An index takes two bytes a row, and serves every panel. Any thread may use this.
  */
 final class TimeIndexes {
-    private static final int BUCKET_BITS = 12;
 
     /** A shorter block is scanned. */
     private static final int MIN_ROWS = 4096;
@@ -24,80 +22,9 @@ final class TimeIndexes {
     private static final int MIN_BLOCKS = 8;
 
     private final long maxBytes;
-    private final Cache<Place, Index> indexes;
+    private final Cache<Place, TimeIndex> indexes;
 
     private record Place(long blockId, Variable column) {}
-
-    /** A block's rows in order of their times' buckets, which divide its range evenly. */
-    private static final class Index {
-        private final long min;
-        private final int shift;
-        private final char[] starts = new char[(1 << BUCKET_BITS) + 2];
-        private final char[] rows;
-
-        Index(IntegerColumn times) {
-            min = times.min();
-            shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(times.max() - min) - BUCKET_BITS);
-            rows = new char[times.rowCount()];
-            long[] values = new long[rows.length];
-            times.read(0, values.length, values);
-            for (int row = 0; row < rows.length; row++) {
-                starts[bucket(values[row]) + 2]++;
-            }
-            for (int bucket = 1; bucket < starts.length; bucket++) {
-                starts[bucket] = (char) (starts[bucket] + starts[bucket - 1]);
-            }
-            for (int row = 0; row < rows.length; row++) {
-                rows[starts[bucket(values[row]) + 1]++] = (char) row;
-            }
-        }
-
-        int bucket(long time) {
-            return (int) ((time - min) >>> shift);
-        }
-
-        /** Flips the bits of the rows whose times lie between two that are within the bounds. */
-        boolean flip(IntegerColumn times, long first, long last, long[] bitmap) {
-            int from = starts[bucket(first)];
-            int to = starts[bucket(last) + 1];
-            int innerFrom = first == min ? from : starts[bucket(first) + 1];
-            int innerTo = Math.max(innerFrom, last == times.max() ? to : starts[bucket(last)]);
-            for (int i = innerFrom; i < innerTo; i++) {
-                bitmap[rows[i] >>> 6] ^= 1L << rows[i];
-            }
-            boolean before = flipSome(times, first, last, from, innerFrom, bitmap);
-            return flipSome(times, first, last, innerTo, to, bitmap) || before || innerFrom < innerTo;
-        }
-
-        private boolean flipSome(IntegerColumn times, long first, long last, int from, int to, long[] bitmap) {
-            long any = 0;
-            for (int i = from; i < to; i++) {
-                long time = times.get(rows[i]);
-                long inside = ((time - first) | (last - time)) >>> 63 ^ 1;
-                bitmap[rows[i] >>> 6] ^= inside << rows[i];
-                any |= inside;
-            }
-            return any != 0;
-        }
-
-        /** A bitmap of the rows with one of some times that are within the bounds; null if there is none. */
-        long @Nullable [] rowsOf(IntegerColumn times, ValueSet wanted) {
-            int most = 0;
-            for (int run = 0; run < wanted.runs(); run++) {
-                most += starts[bucket(wanted.last(run)) + 1] - starts[bucket(wanted.first(run))];
-            }
-            if (most == 0) {
-                return null;
-            }
-            boolean any = 2 * most > rows.length;
-            long[] bitmap = any ? Bitmaps.all(rows.length) : Bitmaps.none(rows.length);
-            ValueSet flipped = any ? wanted.complement().within(min, times.max()) : wanted;
-            for (int run = 0; run < flipped.runs(); run++) {
-                any |= flip(times, flipped.first(run), flipped.last(run), bitmap);
-            }
-            return any ? bitmap : null;
-        }
-    }
 
     TimeIndexes(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -105,7 +32,7 @@ final class TimeIndexes {
                 .executor(Runnable::run)
                 .expireAfterAccess(GroupCache.IDLE_LIMIT)
                 .maximumWeight(maxBytes)
-                .<Place, Index>weigher((_, index) -> Character.BYTES * (index.starts.length + index.rows.length))
+                .<Place, TimeIndex>weigher((_, index) -> index.sizeBytes())
                 .build();
     }
 
@@ -132,7 +59,7 @@ final class TimeIndexes {
 
     /** A bitmap of the rows that have one of some times, or null if none has. */
     private long @Nullable [] rowsOf(Block block, Variable column, IntegerColumn times, ValueSet set) {
-        long[] found = indexes.get(new Place(block.id(), column), _ -> new Index(times))
+        long[] found = indexes.get(new Place(block.id(), column), _ -> new TimeIndex(times))
                 .rowsOf(times, set.within(times.min(), times.max()));
         if (found != null) {
             times.nulls().removeFrom(found);

@@ -14,6 +14,10 @@ final class ValueTallies implements Accumulator {
     /** A run with a value in one place of this many takes as much memory as the hash table would. */
     private static final int MAX_GAP = 16;
 
+    /** While the runs are small they may start emptier, which spares the hashing until they have filled. */
+    private static final int MAX_EARLY_GAP = 256;
+
+    private static final int MAX_EARLY_BYTES = 8 << 20;
     private static final int MIN_RUN_VALUES = 32;
     private static final int MAX_RUN_LENGTH = 1 << 24;
 
@@ -45,6 +49,19 @@ final class ValueTallies implements Accumulator {
     @SuppressWarnings("ArrayRecordComponent")
     private record Run(long first, int[] counts, int values) {
         static final Run NONE = new Run(0, new int[0], 0);
+        private static final int[] ZEROS = new int[1024];
+
+        /** The first place from one on whose count is not 0, or else the end. */
+        int next(int from) {
+            for (int at = from; at < counts.length; at += ZEROS.length) {
+                int length = Math.min(ZEROS.length, counts.length - at);
+                int found = Arrays.mismatch(counts, at, at + length, ZEROS, 0, length);
+                if (found >= 0) {
+                    return at + found;
+                }
+            }
+            return counts.length;
+        }
     }
 
     /** The pairs of a batch that no run has taken. */
@@ -181,7 +198,14 @@ final class ValueTallies implements Accumulator {
         if (values < MIN_RUN_VALUES
                 || first < Long.MIN_VALUE / 2
                 || last > Long.MAX_VALUE / 2
-                || last - first >= Math.min((long) MAX_GAP * values, MAX_RUN_LENGTH)) {
+                || last - first
+                        >= Math.min(
+                                (long)
+                                                (runBytes < MAX_EARLY_BYTES && groupCount < MAX_EARLY_GAP
+                                                        ? MAX_EARLY_GAP
+                                                        : MAX_GAP)
+                                        * values,
+                                MAX_RUN_LENGTH)) {
             return false;
         }
         long margin = (last - first) / 4;
@@ -221,9 +245,9 @@ final class ValueTallies implements Accumulator {
 
     private void merge(int group, Run run) {
         Pending batch = pending();
-        for (int place = 0; place < run.counts.length; ) {
+        for (int place = run.next(0); place < run.counts.length; place = run.next(place)) {
             int found = 0;
-            for (; place < run.counts.length && found < Selection.BATCH_ROWS; place++) {
+            for (int end = Math.min(run.counts.length, place + Selection.BATCH_ROWS); place < end; place++) {
                 batch.values[found] = run.first + place;
                 batch.counts[found] = run.counts[place];
                 found += Integer.signum(run.counts[place]);
@@ -246,7 +270,7 @@ final class ValueTallies implements Accumulator {
         int size = hashed.starts[group + 1] - start;
         int most = size + 1;
         for (int count : run.counts) {
-            most += Integer.signum(count);
+            most += -count >>> 31;
         }
         long[] values = new long[most];
         long[] counts = new long[most];
