@@ -57,7 +57,7 @@ final class ColumnWriter {
             long eight = Bytes.longAt(flags, i) & (-1L >>> (Byte.SIZE * Math.max(0, i + Long.BYTES - count)));
             any |= eight;
             if (Selection.isAll(rows)) {
-                nulls[(from + i) >>> 6] |= (eight * FLAGS_TO_BITS >>> 56) << (from + i);
+                nulls[(from + i) >>> 6] |= ((eight * FLAGS_TO_BITS) >>> 56) << (from + i);
             } else {
                 for (; eight != 0; eight &= eight - 1) {
                     Bitmaps.set(nulls, rows[from + i + Long.numberOfTrailingZeros(eight) / Byte.SIZE]);

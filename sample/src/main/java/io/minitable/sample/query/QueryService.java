@@ -63,6 +63,11 @@ public final class QueryService implements AutoCloseable {
         return service;
     }
 
+    /** Has the executor compiled before queries come, which takes a core for a few seconds. */
+    public CompletableFuture<Void> rehearse(int rounds) {
+        return environment.newWorker("sample-rehearsal", 1).run(() -> Rehearsal.run(engines, rounds));
+    }
+
     /** Ends the workers, which otherwise end with the process. */
     @Override
     public void close() {

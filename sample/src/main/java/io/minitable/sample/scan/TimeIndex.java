@@ -96,26 +96,24 @@ final class TimeIndex {
         }
         long[] bitmap = known == null ? Bitmaps.none(rows.length) : known;
         // Rows that share their leading bits with an end may lie on either side of it.
-        for (long time;
-                shift > 0
-                        && first > min
-                        && from < to
-                        && leadingBits(time = times.get(rows[from])) == leadingBits(first);
-                from++) {
-            bitmap[rows[from] >>> 6] ^= (first <= time && time <= last ? 1L : 0L) << rows[from];
+        while (shift > 0 && first > min && from < to && leadingBits(times.get(rows[from])) == leadingBits(first)) {
+            flipIfBetween(times, rows[from++], first, last, bitmap);
         }
-        for (long time;
-                shift > 0
-                        && last < times.max()
-                        && from < to
-                        && leadingBits(time = times.get(rows[to - 1])) == leadingBits(last);
-                to--) {
-            bitmap[rows[to - 1] >>> 6] ^= (time <= last ? 1L : 0L) << rows[to - 1];
+        while (shift > 0
+                && last < times.max()
+                && from < to
+                && leadingBits(times.get(rows[to - 1])) == leadingBits(last)) {
+            flipIfBetween(times, rows[--to], first, last, bitmap);
         }
         for (int i = from; i < to; i++) {
             bitmap[rows[i] >>> 6] ^= 1L << rows[i];
         }
         return bitmap;
+    }
+
+    private static void flipIfBetween(IntegerColumn times, int row, long first, long last, long[] bitmap) {
+        long time = times.get(row);
+        bitmap[row >>> 6] ^= (first <= time && time <= last ? 1L : 0L) << row;
     }
 
     int sizeBytes() {

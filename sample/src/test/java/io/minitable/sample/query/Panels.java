@@ -3,27 +3,10 @@ package io.minitable.sample.query;
 import static io.minitable.sample.query.SourceModel.SECOND;
 
 import io.minitable.core.Micros;
-import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.PartialQuery;
-import io.minitable.sql.bind.Binder;
-import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.bind.Namespace;
-import io.minitable.sql.bind.Parameters;
-import io.minitable.sql.bind.Routine;
 import io.minitable.sql.fragment.Fragments;
-import io.minitable.sql.parse.Parser;
-import io.minitable.sql.plan.Origin;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
-import io.minitable.sql.rewrite.PushFiltersDown;
-import io.minitable.sql.syntax.Name;
-import io.minitable.sql.tree.Table;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 
 /** Partial queries over the table of {@link SourceModel}. */
@@ -78,31 +61,6 @@ final class Panels {
     }
 
     static PartialQuery of(String sql, TableSchema schema) {
-        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), new OneTable(schema), Parameters.NONE);
-        Plan plan =
-                Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
-        return Fragments.encode(((Read.Partial) plan.reads().getFirst()).fragment());
-    }
-
-    private record OneTable(TableSchema schema) implements Namespace {
-        @Override
-        public Optional<Table> table(Name name) {
-            return Optional.of(new Table.Stored(name.name(), 1, schema));
-        }
-
-        @Override
-        public List<Routine> routines(Name name) {
-            return List.of();
-        }
-
-        @Override
-        public ZoneId timeZone() {
-            return ZoneOffset.UTC;
-        }
-
-        @Override
-        public Instant now() {
-            return Instant.EPOCH;
-        }
+        return Fragments.encode(Rehearsal.fragmentOf(sql, schema));
     }
 }

@@ -208,6 +208,20 @@ class QueryServiceTest {
     }
 
     @Test
+    void aRehearsalReachesTheWorkerAndLeavesNothingBehind() {
+        Futures.await(service.rehearse(2));
+
+        assertThat(process.meters()
+                        .get("minitable.sample.derived.values")
+                        .counter()
+                        .count())
+                .isPositive();
+        assertThat(process.meters().get("minitable.sample.query.bytes").gauge().value())
+                .isZero();
+        writeAndCount();
+    }
+
+    @Test
     void aQueryEndsAtItsTimeLimit() {
         assertFails(ask(1, ENDLESS, 50), SqlState.QUERY_CANCELED);
     }

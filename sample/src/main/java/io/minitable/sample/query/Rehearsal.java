@@ -1,0 +1,192 @@
+package io.minitable.sample.query;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.HashBand;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.engine.query.Requester;
+import io.minitable.protocol.StoredRow;
+import io.minitable.sample.block.BandBlocks;
+import io.minitable.sample.block.Bitmaps;
+import io.minitable.sample.block.Block;
+import io.minitable.sample.block.Dictionaries;
+import io.minitable.sample.block.Memory;
+import io.minitable.sample.block.RowEncoder;
+import io.minitable.sample.block.ShardColumns;
+import io.minitable.sample.block.ShardView;
+import io.minitable.sample.block.Visibility;
+import io.minitable.sample.scan.Results;
+import io.minitable.sample.scan.ScanExecutor;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.bind.Routine;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.parse.Parser;
+import io.minitable.sql.plan.Origin;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.syntax.Name;
+import io.minitable.sql.tree.Table;
+import java.lang.foreign.Arena;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs typical panels on made-up rows, so that the kernels are compiled and the worker has started before the first real
+ * query. Until a loop is compiled it counts its branches, and threads that share those counts slow each other many times.
+ */
+final class Rehearsal {
+    private static final int BLOCKS = 10;
+    private static final int BLOCK_ROWS = 4200;
+    private static final int ROWS_A_DEATH = 50;
+
+    private static final TableSchema SCHEMA = TableSchema.of(
+            List.of(
+                    Column.of("id", ColumnType.BIGINT),
+                    Column.of("at", ColumnType.TIMESTAMPTZ),
+                    Column.of("flag", ColumnType.BOOLEAN),
+                    Column.of("small", ColumnType.INTEGER),
+                    Column.of("whole", ColumnType.INTEGER),
+                    Column.of("big", ColumnType.BIGINT),
+                    Column.of("score", ColumnType.REAL),
+                    Column.of("measure", ColumnType.DOUBLE),
+                    Column.of("kind", ColumnType.TEXT),
+                    Column.of("name", ColumnType.TEXT),
+                    Column.of("url", ColumnType.TEXT)),
+            "id");
+
+    private static final String PANELS = """
+            SELECT kind, count(*), sum(whole), max(small), avg(measure) FROM t WHERE at > '1970-01-20' GROUP BY 1
+            SELECT date_trunc('hour', at), kind, count(*), sum(big) FROM t WHERE at < '1970-01-09' GROUP BY 1, 2
+            SELECT count(*) FILTER (WHERE small > 400 OR name IS NULL), sum(whole), avg(score), min(at) FROM t WHERE flag
+            SELECT name, count(*), min(measure) FROM t WHERE kind IN ('k1', 'k3', 'k5', 'k7', 'k9', 'k11') GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9
+            SELECT floor(extract(epoch FROM at) / 3600), sum(CASE WHEN kind = 'k0' THEN small ELSE 0 END) FROM t WHERE whole > 9999 GROUP BY 1
+            SELECT date_trunc('month', at AT TIME ZONE 'Europe/Berlin'), stddev(measure * 2) FROM t WHERE score > 0.3 AND big > 99 GROUP BY 1
+            SELECT kind, count(DISTINCT name), count(DISTINCT big) FROM t WHERE measure < 0.9 GROUP BY 1
+            SELECT big, count(*), max(whole + small) FROM t WHERE name <> 'n1' GROUP BY 1 HAVING count(*) > 1
+            SELECT upper(kind), sum(length(name)), avg(measure / (score + 1)) FROM t WHERE name LIKE '%1%' GROUP BY 1
+            SELECT part, count(*) FROM t, unnest(string_to_array(name, '1')) part WHERE kind = 'k2' GROUP BY 1
+            SELECT split_part(url, '/', 2), count(*) FROM t WHERE url ILIKE '%/%#%' GROUP BY 1
+            SELECT url, at, name, measure FROM t WHERE small = 7 OR score > 0.5 ORDER BY at DESC, url LIMIT 100
+            """;
+
+    private Rehearsal() {}
+
+    /** Runs each panel so many times as a scan, and as often as a refresh. */
+    static void run(QueryEngines engines, int rounds) {
+        List<Fragment> panels =
+                PANELS.lines().map(sql -> fragmentOf(sql, SCHEMA)).toList();
+        try (Arena arena = Arena.ofShared()) {
+            var band = new BandBlocks(-1, 1, HashBand.ALL, 0, blocks(arena));
+            for (int round = 0; round < rounds; round++) {
+                var scope = new ShardView.Scope(KeyRange.ALL, HashBand.ALL.last(), 1 + round % 2);
+                var view = new ShardView(SCHEMA, scope, List.of(band), () -> {});
+                for (Fragment panel : panels) {
+                    try (ShardSession session = engines.session();
+                            ScanExecutor.Query query =
+                                    engines.executor().open(view, session.deriver(), Requester.UNKNOWN, () -> {})) {
+                        drain(query.run(panel));
+                        drain(query.runWithReuse(panel, 0));
+                    }
+                }
+            }
+        }
+    }
+
+    private static void drain(Results results) {
+        while (results.hasMore()) {
+            var _ = results.next(Integer.MAX_VALUE);
+        }
+    }
+
+    /** All rows are there at time 1, and some are gone at time 2. */
+    private static List<BandBlocks.Entry> blocks(Arena arena) {
+        var columns = new ShardColumns(SCHEMA, Memory.HEAP, SqlState.UNAVAILABLE::error);
+        columns.dictionaries().restore(new Dictionaries.State(List.of(), Set.of(SCHEMA.positionOf("url"))));
+        var random = new SplittableRandom(1);
+        List<BandBlocks.Entry> entries = new ArrayList<>();
+        for (long first = 0; first < BLOCKS * BLOCK_ROWS; first += BLOCK_ROWS) {
+            boolean hasNulls = entries.size() % 2 == 0;
+            List<StoredRow> rows = LongStream.range(first, first + BLOCK_ROWS)
+                    .mapToObj(id -> row(id, hasNulls, random))
+                    .toList();
+            RowEncoder.encode(columns, rows, written -> {
+                Block block = written.toBlock(arena);
+                Visibility visibility = Visibility.of(Bitmaps.all(block.rowCount()));
+                for (int row = 0; row < block.rowCount(); row += ROWS_A_DEATH) {
+                    visibility = visibility.withDeath(row, 2);
+                }
+                entries.add(new BandBlocks.Entry(block, visibility));
+            });
+        }
+        return entries;
+    }
+
+    private static StoredRow row(long id, boolean hasNulls, SplittableRandom random) {
+        List<@Nullable Object> values = Arrays.asList(
+                id,
+                Instant.ofEpochSecond(random.nextInt(5_000_000)),
+                random.nextInt(4) > 0,
+                random.nextInt(600),
+                random.nextInt(100_000),
+                random.nextLong(20_000) << 30,
+                random.nextFloat(),
+                random.nextDouble(),
+                "k" + random.nextInt(1 + random.nextInt(16)),
+                "n" + random.nextInt(3000),
+                "org/" + id / 100 + "/page#" + id);
+        if (hasNulls) {
+            values.set(1 + random.nextInt(values.size() - 1), null);
+        }
+        return StoredRow.newBuilder()
+                .setKey(SCHEMA.keyOf(values).toByteString())
+                .setValue(SCHEMA.valueOf(values))
+                .setCommitTimestamp(1)
+                .build();
+    }
+
+    /** What the shards are first asked for a query on one table. */
+    static Fragment fragmentOf(String sql, TableSchema schema) {
+        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), new OneTable(schema), Parameters.NONE);
+        Plan plan =
+                Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
+        return ((Read.Partial) plan.reads().getFirst()).fragment();
+    }
+
+    private record OneTable(TableSchema schema) implements Namespace {
+        @Override
+        public Optional<Table> table(Name name) {
+            return Optional.of(new Table.Stored(name.name(), 1, schema));
+        }
+
+        @Override
+        public List<Routine> routines(Name name) {
+            return List.of();
+        }
+
+        @Override
+        public ZoneId timeZone() {
+            return ZoneOffset.UTC;
+        }
+
+        @Override
+        public Instant now() {
+            return Instant.EPOCH;
+        }
+    }
+}
