@@ -70,6 +70,18 @@ public interface ReplicationHost<R> {
      */
     void withdraw(long groupId, Supplier<CompletableFuture<Void>> salvage);
 
+    /**
+     * The highest time that this node has raised its floor to, or has heard of. A state machine that gives each new
+     * command a time above the floor never gives one at or below a {@link ReplicatedGroup#closedTime}.
+     */
+    long floor();
+
+    /** Stores a higher floor and tells the peers, at the cost of one sync and one message each for all groups. */
+    void raiseFloor(long time);
+
+    /** The listener runs whenever a {@link ReplicatedGroup#closedTime} may have risen. It must be quick. */
+    void onClosing(Runnable listener);
+
     /** Whether the disk is so full that users' writes should be refused. */
     boolean isDiskFull();
 

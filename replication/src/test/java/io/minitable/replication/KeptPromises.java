@@ -1,6 +1,6 @@
 package io.minitable.replication;
 
-import io.minitable.protocol.GroupMessage;
+import io.minitable.replication.consensus.Message;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,21 +18,21 @@ final class KeptPromises {
     }
 
     void observe(Packet packet) {
-        Packets.messages(packet).stream().filter(GroupMessage::hasAppendReply).forEach(reply -> check(packet, reply));
+        Packets.messages(packet, Message.Ack.class).forEach(reply -> check(packet, reply));
     }
 
-    private void check(Packet packet, GroupMessage reply) {
+    private void check(Packet packet, Packets.Raft<Message.Ack> reply) {
         groups.nodes.stream().filter(node -> Packets.sentBy(node).test(packet)).forEach(node -> {
             long promisedIndex = acknowledged.merge(
-                    new Promise(reply.getGroupId(), reply.getTerm(), node.self.getId()),
-                    reply.getAppendReply().getMatched() ? reply.getAppendReply().getIndex() : 0,
+                    new Promise(reply.groupId(), reply.message().term(), node.self.getId()),
+                    reply.message().matched() ? reply.message().index() : 0,
                     Math::max);
             boolean lacksIt = inTermOf(reply, node)
                     .filter(group -> !group.members().getVotersList().isEmpty())
                     .filter(group -> group.status().lastIndex() < promisedIndex)
                     .isPresent();
             if (lacksIt
-                    && groups.leader(reply.getGroupId())
+                    && groups.leader(reply.groupId())
                             .flatMap(leader -> inTermOf(reply, leader))
                             .isPresent()) {
                 groups.world.fail(node.self.getName() + " has forgotten entry " + promisedIndex, new AssertionError());
@@ -40,7 +40,7 @@ final class KeptPromises {
         });
     }
 
-    private static Optional<ReplicatedGroup<Long>> inTermOf(GroupMessage message, TestNode node) {
-        return node.host.group(message.getGroupId()).filter(group -> group.term() == message.getTerm());
+    private static Optional<ReplicatedGroup<Long>> inTermOf(Packets.Raft<Message.Ack> message, TestNode node) {
+        return node.host.group(message.groupId()).filter(group -> group.term() == message.message().term());
     }
 }

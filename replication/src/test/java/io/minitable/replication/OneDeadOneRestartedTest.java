@@ -4,6 +4,7 @@ import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.minitable.replication.consensus.Message;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -132,7 +133,7 @@ class OneDeadOneRestartedTest {
     @Test
     void aLearnerThatRestartsIsAdmittedAgain() {
         third.crash();
-        network.hold(Packets.sentBy(spare).and(Packets.carrying(message -> message.hasAppendReply())));
+        network.hold(Packets.sentBy(spare).and(Packets.carrying(Message.Ack.class, _ -> true)));
         List<TestNode> wanted = List.of(first, second, spare);
         groups.await(
                 "the learner", () -> !groups.steer(GROUP, TestGroups.refs(wanted)) && spare.count("rejoined") == 1);

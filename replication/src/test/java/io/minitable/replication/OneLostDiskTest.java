@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.replication.consensus.Message;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -165,9 +166,10 @@ class OneLostDiskTest {
         groups.awaitSettled(GROUP);
         Set<Long> offered = new TreeSet<>();
         world.network().hold(packet -> {
-            Packets.messages(packet).stream()
-                    .filter(message -> message.getAppend().getOldest())
-                    .forEach(message -> offered.add(message.getAppend().getPreviousIndex()));
+            Packets.messages(packet, Message.Append.class).stream()
+                    .map(Packets.Raft::message)
+                    .filter(Message.Append::oldest)
+                    .forEach(append -> offered.add(append.previousIndex()));
             return Packets.sentBy(first).and(Packets.sentTo(third)).test(packet);
         });
         long index = groups.write(GROUP, 1000);
@@ -179,7 +181,7 @@ class OneLostDiskTest {
         assertThat(second.group(GROUP).status().appliedIndex()).isLessThan(index);
 
         first.crash();
-        world.network().release(Packets.carrying(message -> message.getAppend().getPreviousIndex() == index));
+        world.network().release(Packets.carrying(Message.Append.class, append -> append.previousIndex() == index));
 
         assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
     }
@@ -213,12 +215,12 @@ class OneLostDiskTest {
         world.await(first.group(GROUP).propose(ByteString.copyFromUtf8("split " + CHILD)));
         groups.write(CHILD, 1);
         world.network()
-                .release(Packets.carrying(message -> message.getGroupId() == CHILD)
-                        .and(Packets.carrying(message -> message.getGroupId() == GROUP)
+                .release(Packets.about(CHILD)
+                        .and(Packets.about(GROUP)
                                 .negate()));
         world.runFor(Duration.ofMillis(300));
         assertThat(third.group(CHILD).status().lastIndex()).isZero();
-        world.network().release(Packets.carrying(message -> message.getGroupId() == GROUP));
+        world.network().release(Packets.about(GROUP));
         world.runFor(Duration.ofMillis(50));
         world.network().release();
         groups.awaitSettled(CHILD);

@@ -6,6 +6,8 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.replication.consensus.Message;
+import io.minitable.replication.exchange.FlatMessages;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,9 +68,8 @@ final class WorstInstants {
         fourVotersProposed = false;
         world.network().hold(packet -> {
             fourVotersProposed |= packet.message() instanceof GroupBatch batch
-                    && batch.getMessagesList().stream()
-                            .flatMap(message -> message.getAppend().getEntriesList().stream())
-                            .anyMatch(entry -> entry.getMembers().getVotersCount() == 4);
+                    && FlatMessages.anyMatch(batch.getRaft(), (_, message) -> message instanceof Message.Append append
+                            && append.entries().stream().anyMatch(entry -> entry.getMembers().getVotersCount() == 4));
             return false;
         });
         var _ = world.runUntil(() -> fourVotersProposed, PATIENCE);

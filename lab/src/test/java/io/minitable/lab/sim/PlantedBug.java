@@ -1,21 +1,10 @@
 package io.minitable.lab.sim;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.common.base.Splitter;
-import java.io.File;
+import io.minitable.simulation.Patch;
 import java.io.IOException;
-import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import javax.tools.ToolProvider;
 
 /** A bug, as a change to the text of one production class. Spaces and line breaks in that text do not matter. */
 enum PlantedBug {
@@ -75,39 +64,7 @@ enum PlantedBug {
                 .filter(seed -> Simulation.hasDisasters(seed) == (runs == Runs.DISASTERS));
     }
 
-    /** Compiles a patched copy into the folder, and gives the whole system anew with that class in place of its own. */
     URLClassLoader plant(Path folder) throws IOException {
-        String module = className.substring(0, className.indexOf('.'));
-        Path source = Path.of("..", module, "src/main/java/io/minitable", className.replace('.', '/') + ".java");
-        String pattern = Pattern.compile("\\w+|\\S")
-                .matcher(right)
-                .results()
-                .map(token -> Pattern.quote(token.group()))
-                .collect(Collectors.joining("\\s*"));
-        Matcher place = Pattern.compile(pattern).matcher(Files.readString(source));
-        assertThat(place.results())
-                .as("the places in %s that read: %s", source, right)
-                .hasSize(1);
-        Path patched = Files.writeString(
-                folder.resolve(source.getFileName()), place.replaceFirst(Matcher.quoteReplacement(wrong)));
-        String classPath = System.getProperty("java.class.path");
-        assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(
-                                null,
-                                null,
-                                null,
-                                "-proc:none",
-                                "-implicit:none",
-                                "-cp",
-                                classPath,
-                                "-d",
-                                folder.toString(),
-                                patched.toString()))
-                .isZero();
-        List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
-        for (String entry : Splitter.on(File.pathSeparator).omitEmptyStrings().split(classPath)) {
-            urls.add(Path.of(entry).toUri().toURL());
-        }
-        return new URLClassLoader(urls.toArray(new URL[0]), ClassLoader.getPlatformClassLoader());
+        return new Patch(className, right, wrong).plant(folder);
     }
 }

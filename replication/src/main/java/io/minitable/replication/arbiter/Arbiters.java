@@ -5,7 +5,7 @@ import io.minitable.protocol.ArbiterResponse;
 import io.minitable.protocol.GroupLives;
 import io.minitable.protocol.SpentTicket;
 import io.minitable.protocol.Ticket;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.SharedLog;

@@ -1,15 +1,17 @@
 /**
- * Elections and agreement for one group, by MicroRaft. No other package knows that library.
+ * Raft for many groups, with no I/O and no clock. Messages and ticks go in; the log changes, and at the end of a turn each
+ * group says what it has to send.
  *
- * <p>MicroRaft sees indexes, terms and members, but no command, disk or state machine. Its use is safe only with these
- * rules:
+ * <p>Nodes put a <em>beat</em> on every batch of messages. It names the node's <em>generation</em>, which changes whenever
+ * one of its replicas stops leading, drops a follower or stops following. So a beat repeats the last append and the last
+ * acknowledgement of its generation, for all groups at once, and a group with nothing to do sends nothing.
  *
  * <ul>
- *   <li>Four voters get a fifth that never answers, because it would commit on two of four.
- *   <li>Whatever is thrown inside it halts the node, because it would only log that and go on.
- *   <li>A node that is not a voter in its own effective members asks for no votes, because it would count its own.
- *   <li>A node whose pre-vote is refused from a higher term adopts that term, or the group may never elect.
- *   <li>Votes and acknowledgements wait until what they promise is synced, and so does the leader's own.
+ *   <li>A vote or an acknowledgement is sent only once what it promises is synced.
+ *   <li>A read is confirmed when most voters have echoed a later <em>round</em> while they followed.
+ *   <li>A time is <em>closed</em> for a group when most voters had synced it while they followed. Every batch raises the
+ *       receiver's <em>floor</em> to the sender's, so the votes bring that time to every later leader.
+ *   <li>Members change one at a time, and count from when they are appended.
  * </ul>
  */
 @NullMarked

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.replication.StateMachine;
-import io.minitable.replication.consensus.Leadership;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -151,7 +150,7 @@ final class Applier<R> {
 
     private void read() {
         long attachment = attachments;
-        log.read(appliedIndex + 1, log.commitIndex(), Leadership.APPEND_BYTES, entries -> {
+        log.read(appliedIndex + 1, log.commitIndex(), GroupLog.READ_BYTES, entries -> {
             if (attachment == attachments) {
                 readBack.addAll(entries);
             }

@@ -7,7 +7,8 @@ import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
+import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogEnd;
@@ -140,20 +141,33 @@ final class CatchUp<R> {
         return replica.incarnation().waitingFor();
     }
 
-    /** Takes note of an append or a ballot. */
-    void observe(NodeRef sender, GroupMessage message) {
-        contact = sender;
-        signOfLifeTick = ticker.now();
-        GroupMessage.Append append = message.getAppend();
-        leaderCommitIndex = Math.max(leaderCommitIndex, append.getCommitIndex());
-        noteGapBefore(append);
+    /** Takes note of a Raft message. */
+    void observe(NodeRef sender, Message message) {
+        if (replica.leaderId() != 0) {
+            ledTick = ticker.now();
+        }
+        if (message.membersIndex() > 0) {
+            contact = sender;
+            signOfLifeTick = ticker.now();
+        }
+        if (message instanceof Message.Append append) {
+            leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
+            if (append.oldest()) {
+                noteOldest(append.previousIndex(), append.previousTerm());
+            }
+        }
     }
 
     /** The latest sender counts, and not the highest index: only a node that is gone may have known that to be committed. */
-    private void noteGapBefore(GroupMessage.Append append) {
-        if (append.getOldest() && !log.matches(append.getPreviousIndex(), append.getPreviousTerm())) {
-            missingIndex = append.getPreviousIndex();
+    private void noteOldest(long index, int term) {
+        if (!log.matches(index, term)) {
+            missingIndex = index;
         }
+    }
+
+    /** Whether a replica that has a leader needs no ticks for this. */
+    boolean isQuiet() {
+        return !needsSnapshot();
     }
 
     void inquireSoon() {
@@ -341,7 +355,7 @@ final class CatchUp<R> {
 
     /** Follows a more complete log as a follower would a leader's: it is a prefix of the log of its last term's leader. */
     private void fetched(Peer source, FetchEntriesResponse response) {
-        GroupMessage.Append append = response.getAppend();
+        FetchEntriesResponse.Append append = response.getAppend();
         if (!replica.isOpen()
                 || replica.hasJoined()
                 || !new LogEnd(response.getLastTerm(), response.getLastIndex()).isAfter(log.end())) {
@@ -349,7 +363,9 @@ final class CatchUp<R> {
         }
         log.raiseTerm(response.getTerm());
         if (!log.matches(append.getPreviousIndex(), append.getPreviousTerm())) {
-            noteGapBefore(append);
+            if (append.getOldest()) {
+                noteOldest(append.getPreviousIndex(), append.getPreviousTerm());
+            }
             return;
         }
         for (GroupEntry entry : append.getEntriesList()) {

@@ -15,10 +15,13 @@ import io.minitable.replication.StateMachine;
 import io.minitable.replication.StateStore;
 import io.minitable.replication.arbiter.Arbiter;
 import io.minitable.replication.arbiter.Arbiters;
+import io.minitable.replication.consensus.Contacts;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.consensus.Outbox;
-import io.minitable.replication.consensus.Retention;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.consensus.Message;
+import io.minitable.replication.consensus.Session;
+import io.minitable.replication.exchange.Outbox;
+import io.minitable.replication.exchange.Retention;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.log.GroupLog;
@@ -67,10 +70,13 @@ public final class Host<R> implements ReplicationHost<R> {
 
     private final HostMeters meters;
     private final Sources sources;
+    private final Inbox inbox;
+    private final Ticks ticks;
 
     private final Trimmer<R> trimmer;
     private final Restater restater = new Restater(replicas);
     private final Duration tickInterval;
+    private Runnable closingListener = () -> {};
     private long firstNewGroupId = Long.MAX_VALUE;
     private int incomingSnapshots;
 
@@ -78,12 +84,14 @@ public final class Host<R> implements ReplicationHost<R> {
 
     private Host(Environment environment, String name, LogRecovery recovery, StateStore<R> store) {
         Ticker ticker = new Ticker();
+        Contacts contacts = new Contacts(environment.self().getId(), ticker, environment.random());
         this.methods = Methods.of(name);
         this.surroundings = new Surroundings(
                 environment,
                 recovery.shared(),
                 ticker,
-                new Outbox(environment, methods.batch()),
+                contacts,
+                new Outbox(environment, methods.batch(), contacts, recovery.shared()),
                 new Retention(ticker),
                 Math.max(8, environment.settings().count("replication.max_pending_entries", 1024)));
         this.store = store;
@@ -96,6 +104,12 @@ public final class Host<R> implements ReplicationHost<R> {
                 replicas.values(),
                 this::rewind,
                 () -> count(Event.FENCED));
+        this.inbox = new Inbox(surroundings, peers, this);
+        this.ticks = new Ticks(surroundings, replicas.values());
+        recovery.shared().onSynced(() -> {
+            peers.announceFloor();
+            closingListener.run();
+        });
         this.sources = new Sources(surroundings, replicas::get);
         this.trimmer = new Trimmer<>(
                 surroundings, flusher, logs.values(), replicas::get, () -> count(Event.ENTRIES_RELOCATED));
@@ -149,10 +163,7 @@ public final class Host<R> implements ReplicationHost<R> {
             }
         }
         // The caller has to get its host before any machine is called.
-        surroundings
-                .environment()
-                .loop()
-                .execute(() -> List.copyOf(replicas.values()).forEach(Replica::tick));
+        surroundings.environment().loop().execute(() -> ticks.run(true));
     }
 
     @Override
@@ -241,6 +252,23 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+    public long floor() {
+        return surroundings.sharedLog().floor();
+    }
+
+    @Override
+    public void raiseFloor(long time) {
+        if (!closed) {
+            surroundings.sharedLog().raiseFloor(time);
+        }
+    }
+
+    @Override
+    public void onClosing(Runnable listener) {
+        closingListener = listener;
+    }
+
+    @Override
     public boolean isDiskFull() {
         return surroundings.sharedLog().isDiskFull();
     }
@@ -275,6 +303,14 @@ public final class Host<R> implements ReplicationHost<R> {
         replicas.remove(replica.id());
         replica.stop();
         keepRemnant(replica.log());
+    }
+
+    void tickNext(Replica<R> replica) {
+        ticks.add(replica);
+    }
+
+    void afterNextBeat(Runnable task) {
+        inbox.afterNextBeat(task);
     }
 
     boolean isNew(long groupId) {
@@ -359,17 +395,10 @@ public final class Host<R> implements ReplicationHost<R> {
         if (closed) {
             return;
         }
-        if (batch.getReceiverId() != surroundings.selfId()) {
-            if (batch.getMessagesList().stream().anyMatch(GroupMessage::hasInquiry)) {
-                surroundings.outbox().introduce(batch.getSender());
-            }
-            return;
-        }
-        surroundings.outbox().heardFrom(batch.getSender());
         try {
-            for (GroupMessage message : peers.admit(batch)) {
-                receive(batch.getSender(), message);
-            }
+            inbox.receive(batch);
+            ticks.hurryIfChanged();
+            closingListener.run();
         } catch (RuntimeException | AssertionError broken) {
             throw surroundings.environment().halt("replication failed", broken);
         }
@@ -386,40 +415,49 @@ public final class Host<R> implements ReplicationHost<R> {
         firstNewGroupId = Long.MAX_VALUE;
         surroundings.outbox().beginAgain();
         List.copyOf(replicas.values()).forEach(Replica::rewind);
+        surroundings.contacts().beginRun();
     }
 
-    private void receive(NodeRef sender, GroupMessage message) {
-        long groupId = message.getGroupId();
+    void receive(Session from, long groupId, Message message) {
         Replica<R> replica = replicas.get(groupId);
-        if (replica == null && hasEnded(groupId)) {
-            return;
-        }
-        if (replica == null && (isInvitation(message) || isDamagedRemnant(groupId))) {
+        if (replica == null && (isInvitation(groupId, message) || isDamagedRemnant(groupId))) {
             replica = replica(groupId);
         }
         if (replica != null) {
+            replica.receive(from, message);
+        } else if (wasRemoved(groupId)) {
+            reportRemnant(from.node(), groupId, GroupMessage.Inquiry.getDefaultInstance());
+        }
+    }
+
+    void receive(NodeRef sender, GroupMessage message) {
+        long groupId = message.getGroupId();
+        Replica<R> replica = isDamagedRemnant(groupId) ? replica(groupId) : replicas.get(groupId);
+        if (replica != null) {
             replica.receive(sender, message);
-        } else if (!message.hasReport() && !leaving.containsKey(groupId)) {
-            if (message.hasInquiry() || wasRemoved(groupId)) {
-                GroupLog log = log(groupId);
-                keepRemnant(log);
-                CatchUp.report(surroundings, log, sender, message.getInquiry(), GroupMessage.Report.newBuilder());
-            }
+        } else if (message.hasInquiry()) {
+            reportRemnant(sender, groupId, message.getInquiry());
+        }
+    }
+
+    private void reportRemnant(NodeRef asker, long groupId, GroupMessage.Inquiry inquiry) {
+        if (!leaving.containsKey(groupId) && !hasEnded(groupId)) {
+            GroupLog log = log(groupId);
+            keepRemnant(log);
+            CatchUp.report(surroundings, log, asker, inquiry, GroupMessage.Report.newBuilder());
         }
     }
 
     /** Whether the message shows that this node is a member, by members that are newer than any that removed it. */
-    private boolean isInvitation(GroupMessage message) {
-        GroupLog log = logs.get(message.getGroupId());
-        return (message.hasAppend() || message.hasBallot())
-                && !leaving.containsKey(message.getGroupId())
-                && (log == null
-                        || message.getMembersIndex() > log.committedMembers().getIndex());
+    private boolean isInvitation(long groupId, Message message) {
+        GroupLog log = logs.get(groupId);
+        return !leaving.containsKey(groupId)
+                && message.membersIndex() > (log == null ? 0 : log.committedMembers().getIndex());
     }
 
     /** Its reports count for nothing, so it has to fetch what it lost. */
     private boolean isDamagedRemnant(long groupId) {
-        return remnants.contains(groupId) && log(groupId).damage().exists();
+        return remnants.contains(groupId) && log(groupId).damage().exists() && !hasEnded(groupId);
     }
 
     private void tick() {
@@ -428,9 +466,10 @@ public final class Host<R> implements ReplicationHost<R> {
         }
         surroundings.environment().loop().schedule(tickInterval, this::tick);
         surroundings.ticker().advance();
-        List.copyOf(replicas.values()).forEach(Replica::tick);
-        peers.tick();
+        surroundings.contacts().tick();
         boolean chores = surroundings.ticker().now() % CHORE_TICKS == 0;
+        ticks.run(chores || surroundings.sharedLog().hasNoRoom());
+        peers.tick(ticks.anyRecovering());
         trimmer.tick(chores);
         if (chores) {
             sources.closeIdle();

@@ -6,7 +6,7 @@ import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Ticket;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogEnd;
 import io.minitable.replication.rejoin.Rejoin;

@@ -5,10 +5,9 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
-import io.minitable.replication.consensus.Consensus;
-import io.minitable.replication.consensus.Leadership;
+import io.minitable.replication.consensus.Leader;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,31 +24,32 @@ final class LeaderDuties<R> {
     private final Surroundings surroundings;
     private final GroupLog log;
     private final Applier<R> applier;
-    private final Consensus consensus;
-    private final Leadership leadership;
+    private final Runnable sendSoon;
+    private final Leader leader;
     private final ReadBarriers barriers;
     private @Nullable Reconfiguration reconfiguration;
+    private boolean awaitsBeat;
 
     /** The log's own commit index may come from the message that deposes this leader, and cover other entries. */
     private long commitIndex;
 
-    LeaderDuties(Host<R> host, GroupLog log, Applier<R> applier, Consensus consensus, Leadership leadership) {
+    LeaderDuties(Host<R> host, GroupLog log, Applier<R> applier, Leader leader, Runnable sendSoon) {
         this.host = host;
         this.surroundings = host.surroundings;
         this.log = log;
         this.applier = applier;
-        this.consensus = consensus;
-        this.leadership = leadership;
-        this.barriers = new ReadBarriers(consensus, applier);
+        this.sendSoon = sendSoon;
+        this.leader = leader;
+        this.barriers = new ReadBarriers(leader, applier);
         host.count(Event.ELECTED);
     }
 
-    Leadership leadership() {
-        return leadership;
+    Leader leader() {
+        return leader;
     }
 
     boolean takesProposals() {
-        return leadership.successor() == null && applier.hasState();
+        return leader.successor() == null && applier.hasState();
     }
 
     CompletableFuture<R> propose(ByteString command) {
@@ -61,24 +61,48 @@ final class LeaderDuties<R> {
                     SqlState.OVERLOADED.error("the replicas are not keeping up with the writes", "Retry shortly."));
         }
         CompletableFuture<R> result = applier.resultAt(log.lastIndex() + 1);
-        consensus.propose(command);
+        leader.propose(command);
+        sendSoon.run();
         return result;
     }
 
     CompletableFuture<Void> readBarrier() {
-        CompletableFuture<Void> barrier = barriers.add();
-        onProgress();
+        CompletableFuture<Void> barrier = barriers.add(log.commitIndex());
+        sendSoon.run();
+        releaseReads();
         return barrier;
+    }
+
+    void transferTo(NodeRef target) {
+        leader.transferTo(target, 2L * surroundings.maxPending());
+        sendSoon.run();
+    }
+
+    /** Whether it needs ticks, even if Raft does not. */
+    boolean isBusy() {
+        return !barriers.isEmpty()
+                || (reconfiguration != null && reconfiguration.isUnderWay());
+    }
+
+    private void releaseReads() {
+        barriers.release();
+        if (!barriers.isEmpty() && !awaitsBeat) {
+            awaitsBeat = true;
+            host.afterNextBeat(() -> {
+                awaitsBeat = false;
+                releaseReads();
+            });
+        }
     }
 
     void setVoters(List<NodeRef> wanted) {
         if (reconfiguration == null || !reconfiguration.aimsAt(wanted)) {
-            reconfiguration = new Reconfiguration(surroundings, log, leadership, wanted);
+            reconfiguration = new Reconfiguration(surroundings, log, leader, this::transferTo, wanted);
         }
     }
 
     void receive(NodeRef sender, GroupMessage.Inquiry inquiry) {
-        leadership.heard(sender.getId(), inquiry.getAppliedIndex());
+        leader.heard(sender.getId(), inquiry.getAppliedIndex());
         if (reconfiguration != null && inquiry.getIncarnation() > 0) {
             reconfiguration.noteRejoining(sender, inquiry.getRun());
         }
@@ -93,12 +117,10 @@ final class LeaderDuties<R> {
 
     void onProgress() {
         commitIndex = log.commitIndex();
-        if (commitIndex >= leadership.firstIndex()) {
-            barriers.confirm();
-        }
+        releaseReads();
         if (reconfiguration != null
                 && reconfiguration.isUnderWay()
-                && applier.appliedIndex() >= leadership.firstIndex()) {
+                && applier.appliedIndex() >= leader.firstIndex()) {
             reconfiguration.step().ifPresent(this::changeMembers);
         }
     }
@@ -107,16 +129,17 @@ final class LeaderDuties<R> {
     void tick() {
         List<NodeRef> voters = log.committedMembers().getVotersList();
         // If others are full too, a successor could not commit its first entry, and so would not even serve reads.
-        boolean onlyThisIsFull = surroundings.sharedLog().hasNoRoom() && leadership.followersHaveRoom();
+        boolean onlyThisIsFull = surroundings.sharedLog().hasNoRoom() && leader.followersHaveRoom();
         if (!applier.hasState() || onlyThisIsFull) {
-            voters.forEach(leadership::transferTo);
+            voters.forEach(this::transferTo);
         } else if (surroundings.sharedLog().isStalled() && log.syncedIndex() < log.lastIndex()) {
-            voters.stream().filter(leadership::hasSyncedAll).forEach(leadership::transferTo);
+            voters.stream().filter(leader::hasSyncedAll).forEach(this::transferTo);
         } else if (reconfiguration != null) {
             reconfiguration.tick();
         }
-        if (leadership.hasLostItsVoters()) {
-            consensus.stepDown();
+        if (!barriers.isEmpty()) {
+            // The question or its answer may have been lost.
+            var _ = leader.beginRound();
         }
     }
 
@@ -132,6 +155,7 @@ final class LeaderDuties<R> {
                 Members.names(members.getVotersList()),
                 Members.names(members.getLearnersList()));
         host.count(Event.MEMBERS_CHANGED);
-        consensus.changeMembers(members);
+        leader.changeMembers(members);
+        sendSoon.run();
     }
 }

@@ -2,7 +2,6 @@ package io.minitable.replication.group;
 
 import io.minitable.protocol.GroupEntry;
 import io.minitable.replication.StateMachine;
-import io.minitable.replication.consensus.Leadership;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -39,7 +38,7 @@ final class LogRemainder<R> {
         if (machine == null || (unapplied.isEmpty() && readIndex >= log.lastIndex())) {
             Futures.complete(done);
         } else if (unapplied.isEmpty()) {
-            log.read(readIndex + 1, log.lastIndex(), Leadership.APPEND_BYTES, entries -> {
+            log.read(readIndex + 1, log.lastIndex(), GroupLog.READ_BYTES, entries -> {
                 unapplied.addAll(entries);
                 readIndex += entries.size();
                 environment.loop().execute(this::step);

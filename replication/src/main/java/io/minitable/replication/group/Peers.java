@@ -1,20 +1,19 @@
 package io.minitable.replication.group;
 
 import io.minitable.protocol.GroupBatch;
-import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Ticket;
 import io.minitable.replication.arbiter.Arbiters;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.consensus.Outbox;
-import io.minitable.replication.consensus.Rounds;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Outbox;
+import io.minitable.replication.exchange.Rounds;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.consensus.Ticker;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -29,7 +28,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Peers {
     private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
-    private static final int GREETING_TICKS = 5;
+    private static final int GREETING_TICKS = 3;
+    private static final int FENCING_TICKS = 5;
     private static final int SUSPICION_TICKS = 14;
     private static final int SILENCE_TICKS = 20;
     private static final int SPENDING_TICKS = 100;
@@ -45,8 +45,10 @@ final class Peers {
     /** When each peer was last heard from, or else first expected to be. */
     private final Map<Long, Long> heardTicks = new HashMap<>();
 
-    private final Set<Long> fenced = new HashSet<>();
+    private final Set<Long> fenced;
     private Map<Long, NodeRef> members = Map.of();
+    private boolean membersAreStale = true;
+    private long announcedFloor;
     private Ticket storedTicket;
 
     /** When the lifting of the fences began, or 0. */
@@ -61,6 +63,7 @@ final class Peers {
             Runnable onFence) {
         this.surroundings = surroundings;
         this.outbox = surroundings.outbox();
+        this.fenced = outbox.fenced();
         this.ticker = surroundings.ticker();
         this.arbiters = arbiters;
         this.replicas = replicas;
@@ -81,43 +84,55 @@ final class Peers {
         return ticker.since(heardTick(nodeId)) >= SILENCE_TICKS;
     }
 
-    List<GroupMessage> admit(GroupBatch batch) {
+    /** Says what a batch shows of its sender, or nothing if no part of it may be acted on. */
+    Optional<Rounds.Finding> admit(GroupBatch batch) {
         long senderId = batch.getSender().getId();
         heardTicks.put(senderId, ticker.now());
         Rounds.Finding finding = outbox.rounds().receive(batch);
         if (finding == Rounds.Finding.REWOUND) {
             onRewound.accept(batch.getSender().getName());
         }
-        if (finding != Rounds.Finding.IN_STEP && batch.getMessagesCount() > 0) {
+        if (finding != Rounds.Finding.IN_STEP && (batch.getMessagesCount() > 0 || !batch.getRaft().isEmpty())) {
             outbox.introduce(batch.getSender());
         }
         if (isFenced(senderId)) {
             beginLifting();
-            return List.of();
+            return Optional.empty();
         }
-        return switch (finding) {
-            case IN_STEP -> batch.getMessagesList();
-            case SENDER_BEHIND ->
-                batch.getMessagesList().stream()
-                        .filter(message -> !message.hasAppend())
-                        .toList();
-            case FOR_ANOTHER_RUN, REWOUND -> List.of();
-        };
+        return finding == Rounds.Finding.IN_STEP || finding == Rounds.Finding.SENDER_BEHIND
+                ? Optional.of(finding)
+                : Optional.empty();
     }
 
-    void tick() {
-        arbiters.tick(!replicas.stream().allMatch(Replica::hasJoined));
+    void membersChanged() {
+        membersAreStale = true;
+    }
+
+    /** If a higher floor has been synced, sends a beat to every node that shares a group with this one. */
+    void announceFloor() {
+        if (surroundings.sharedLog().syncedFloor() > announcedFloor) {
+            announcedFloor = surroundings.sharedLog().syncedFloor();
+            members.values().forEach(outbox::greet);
+        }
+    }
+
+    void tick(boolean anyRecovering) {
+        arbiters.tick(anyRecovering);
         followTicket();
-        if (ticker.now() % GREETING_TICKS != 0) {
+        if (membersAreStale) {
+            membersAreStale = false;
+            members = Members.others(
+                    replicas.stream()
+                            .map(replica -> replica.log().effectiveMembers())
+                            .toList(),
+                    surroundings.selfId());
+        }
+        if (ticker.now() % GREETING_TICKS == 0) {
+            outbox.greetNeglected(members.values());
+        }
+        if (ticker.now() % FENCING_TICKS != 0) {
             return;
         }
-        members = Members.others(
-                replicas.stream()
-                        .map(replica -> replica.log().effectiveMembers())
-                        .toList(),
-                surroundings.selfId());
-        // Two followers have nothing else to say to each other.
-        outbox.greetNeglected(members.values());
         if (liftingTick != 0) {
             if (ticker.since(liftingTick) > SPENDING_TICKS
                     && members.keySet().stream().noneMatch(this::isSilent)) {
@@ -140,7 +155,7 @@ final class Peers {
         }
         for (NodeRef member : members.values()) {
             long id = member.getId();
-            if (isSilent(id) && arbiters.haveAnsweredAfter(ticker.now() - 2 * GREETING_TICKS) && fenced.add(id)) {
+            if (isSilent(id) && arbiters.haveAnsweredAfter(ticker.now() - 2 * FENCING_TICKS) && fenced.add(id)) {
                 LOGGER.info("{} is silent, and is fenced until it is heard again", member.getName());
                 onFence.run();
             }

@@ -1,61 +1,55 @@
 package io.minitable.replication.group;
 
 import io.minitable.core.SqlState;
-import io.minitable.replication.consensus.Consensus;
+import io.minitable.replication.consensus.Leader;
 import io.minitable.rpc.NotLeaderException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
-/** The reads of one term as the leader. Those that come while one round trip is under way share the next. */
+/** The reads of one term as the leader. All that a node has in one turn share a round, whatever their groups. */
 final class ReadBarriers {
     private static final int MAX_WAITING = 1 << 16;
 
-    private final Consensus consensus;
+    private final Leader leader;
     private final Applier<?> applier;
-    private List<CompletableFuture<Void>> waiting = new ArrayList<>();
-    private List<CompletableFuture<Void>> confirming = new ArrayList<>();
+    private final Deque<Barrier> waiting = new ArrayDeque<>(0);
 
-    ReadBarriers(Consensus consensus, Applier<?> applier) {
-        this.consensus = consensus;
+    private record Barrier(long round, long index, CompletableFuture<Void> result) {}
+
+    ReadBarriers(Leader leader, Applier<?> applier) {
+        this.leader = leader;
         this.applier = applier;
     }
 
-    CompletableFuture<Void> add() {
+    CompletableFuture<Void> add(long commitIndex) {
         if (waiting.size() >= MAX_WAITING) {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("too many reads are waiting for the leader"));
         }
-        waiting.add(new CompletableFuture<>());
-        return waiting.getLast();
+        long index = Math.max(commitIndex, leader.firstIndex());
+        waiting.add(new Barrier(leader.beginRound(), index, new CompletableFuture<>()));
+        return waiting.getLast().result();
     }
 
-    /** Begins a round if one is due. The leader must have committed an entry of its term. */
-    void confirm() {
-        if (confirming.isEmpty() && !waiting.isEmpty()) {
-            confirming = waiting;
-            waiting = new ArrayList<>();
-            consensus.confirmLeadership(this::confirmed);
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** Passes on the reads whose round is confirmed. */
+    void release() {
+        if (!applier.hasState()) {
+            fail();
+        }
+        while (!waiting.isEmpty() && waiting.getFirst().round() <= leader.confirmedRound()) {
+            Barrier barrier = waiting.removeFirst();
+            applier.awaitApplied(barrier.index(), barrier.result());
         }
     }
 
     void fail() {
-        List<CompletableFuture<Void>> all =
-                Stream.concat(confirming.stream(), waiting.stream()).toList();
-        confirming = new ArrayList<>();
-        waiting = new ArrayList<>();
-        all.forEach(barrier -> barrier.completeExceptionally(new NotLeaderException(null)));
-    }
-
-    private void confirmed(long index) {
-        if (index == 0 || !applier.hasState()) {
-            fail();
-            return;
+        for (Barrier barrier = waiting.poll(); barrier != null; barrier = waiting.poll()) {
+            barrier.result().completeExceptionally(new NotLeaderException(null));
         }
-        List<CompletableFuture<Void>> confirmed = confirming;
-        confirming = new ArrayList<>();
-        confirm();
-        confirmed.forEach(barrier -> applier.awaitApplied(index, barrier));
     }
 }

@@ -3,14 +3,15 @@ package io.minitable.replication.group;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
-import io.minitable.replication.consensus.Leadership;
+import io.minitable.replication.consensus.Leader;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,8 @@ final class Reconfiguration {
 
     private final Surroundings surroundings;
     private final GroupLog log;
-    private final Leadership leadership;
+    private final Leader leader;
+    private final Consumer<NodeRef> transfer;
     private final List<NodeRef> wanted;
     private final long nonce;
 
@@ -37,10 +39,11 @@ final class Reconfiguration {
     private boolean reached;
     private long nextInquiryTick;
 
-    Reconfiguration(Surroundings surroundings, GroupLog log, Leadership leadership, List<NodeRef> wanted) {
+    Reconfiguration(Surroundings surroundings, GroupLog log, Leader leader, Consumer<NodeRef> transfer, List<NodeRef> wanted) {
         this.surroundings = surroundings;
         this.log = log;
-        this.leadership = leadership;
+        this.leader = leader;
+        this.transfer = transfer;
         this.wanted = List.copyOf(wanted);
         this.nonce = surroundings.environment().random().nextLong();
         this.recentIndex = log.commitIndex();
@@ -77,7 +80,7 @@ final class Reconfiguration {
     /** The members to propose now, if any. Called after every message. It may hand over leadership instead. */
     Optional<GroupMembers> step() {
         GroupMembers members = log.committedMembers();
-        if (members.getIndex() != log.effectiveMembers().getIndex() || leadership.successor() != null) {
+        if (members.getIndex() != log.effectiveMembers().getIndex() || leader.successor() != null) {
             return Optional.empty();
         }
         Optional<NodeRef> stray = unwanted(members.getLearnersList()).findFirst();
@@ -122,8 +125,8 @@ final class Reconfiguration {
     }
 
     private Optional<GroupMembers> promote(GroupMembers members, NodeRef learner) {
-        boolean ready = leadership.isAcknowledging(learner)
-                && leadership.appliedIndex(learner) >= recentIndex
+        boolean ready = leader.isAcknowledging(learner)
+                && leader.appliedIndex(learner) >= recentIndex
                 && members.getVotersList().stream().filter(this::isWanted).allMatch(this::isWorking);
         return ready
                 ? Optional.of(Members.without(members, learner).toBuilder()
@@ -142,13 +145,13 @@ final class Reconfiguration {
             }
         }
         if (leavers.size() == 1 && isSelf(leavers.getFirst())) {
-            members.getVotersList().forEach(leadership::transferTo);
+            members.getVotersList().forEach(transfer);
         }
         return Optional.empty();
     }
 
     private boolean isWorking(NodeRef voter) {
-        return isSelf(voter) || (leadership.isAcknowledging(voter) && leadership.appliedIndex(voter) > 0);
+        return isSelf(voter) || (leader.isAcknowledging(voter) && leader.appliedIndex(voter) > 0);
     }
 
     private boolean isWanted(NodeRef node) {

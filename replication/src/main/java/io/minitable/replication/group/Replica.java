@@ -12,9 +12,10 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.StateMachine;
-import io.minitable.replication.consensus.Consensus;
+import io.minitable.replication.consensus.Message;
+import io.minitable.replication.consensus.Session;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.rpc.Futures;
 import java.util.List;
@@ -24,21 +25,23 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The local replica of one group: its log, its machine and its role, and the order in which they may act. */
-final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
+/** The local replica of one group: its log, its machine and its stage, and the order in which they may act. */
+final class Replica<R> implements ReplicatedGroup<R> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
     private final Host<R> host;
     private final Surroundings surroundings;
     private final GroupLog log;
     private final Applier<R> applier;
-    private final Roles<R> roles;
+    private final Stages<R> stages;
     private final CatchUp<R> catchUp;
     private Incarnation incarnation;
     private @Nullable View announced;
 
     private long invitedAtIndex;
+    private long membersIndex;
     private boolean creating;
+    private boolean awake;
 
     Replica(Host<R> host, GroupLog log) {
         this.host = host;
@@ -52,8 +55,9 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
             incarnation.numberAsFirst();
         }
         this.applier = new Applier<>(surroundings.environment(), log, this::onProgress);
-        this.roles = new Roles<>(host, log, applier, this);
+        this.stages = new Stages<>(host, log, applier, this::onProgress);
         this.catchUp = new CatchUp<>(host, this, log);
+        wake();
     }
 
     @Override
@@ -63,12 +67,12 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     @Override
     public boolean isLeader() {
-        return roles.isLeader();
+        return stages.isLeader();
     }
 
     @Override
     public Optional<NodeRef> leader() {
-        return roles.leader();
+        return stages.leader();
     }
 
     @Override
@@ -110,44 +114,54 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
             return CompletableFuture.failedFuture(SqlState.LIMIT_EXCEEDED.error(
                     "a write of " + command.size() + " bytes is over the limit of " + MAX_COMMAND_BYTES));
         }
-        return roles.propose(command);
+        wake();
+        return stages.propose(command);
     }
 
     @Override
     public CompletableFuture<Void> readBarrier() {
-        return roles.readBarrier();
+        wake();
+        return stages.readBarrier();
+    }
+
+    @Override
+    public long closedTime() {
+        return stages.closedTime();
     }
 
     @Override
     public void transferLeadership(NodeRef target) {
-        roles.duties().ifPresent(duties -> duties.leadership().transferTo(target));
+        stages.duties().ifPresent(duties -> duties.transferTo(target));
+        wake();
     }
 
     @Override
     public void setVoters(List<NodeRef> wanted) {
         checkArgument(!wanted.isEmpty() && wanted.size() <= Members.MAX_VOTERS, "a group has 1 to 3 voters");
-        roles.duties().ifPresent(duties -> duties.setVoters(wanted));
+        stages.duties().ifPresent(duties -> duties.setVoters(wanted));
+        wake();
     }
 
     @Override
     public void split(long index, long childId, StateMachine<R> child) {
-        roles.duties().ifPresent(duties -> duties.leadership().announceCommit());
+        stages.duties().ifPresent(duties -> duties.leader().announceCommit());
+        stages.sendSoon();
         Replica<R> replica = host.adopt(childId);
         if (replica != null) {
             if (replica.isUntouched()) {
                 Incarnation parent = incarnation;
                 replica.incarnation.countAsFirstIf(() -> parent.isFirstToApply(index));
             }
-            replica.found(child, roles.duties().isPresent());
+            replica.found(child, stages.duties().isPresent());
         }
     }
 
     @Override
     public CompletableFuture<Void> force() {
-        if (roles.current() instanceof Role.Forcing<R> forcing) {
+        if (stages.current() instanceof Stage.Forcing<R> forcing) {
             return forcing.result();
         }
-        if (roles.duties().isPresent() && log.effectiveMembers().getVotersCount() == 1) {
+        if (stages.duties().isPresent() && log.effectiveMembers().getVotersCount() == 1) {
             return Futures.done();
         }
         if (!applier.hasState() || catchUp.isTransferring()) {
@@ -155,9 +169,9 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
                     "this replica has no complete copy of group " + id(), "Force another replica, or try again."));
         }
         CompletableFuture<Void> forced = new CompletableFuture<>();
-        roles.become(new Role.Forcing<>(forced));
+        stages.become(new Stage.Forcing<>(forced));
         var _ = Leap.take(host, this).thenRun(() -> join(true)).whenComplete((_, failure) -> {
-            if (roles.current() instanceof Role.Forcing) {
+            if (stages.current() instanceof Stage.Forcing) {
                 beginAgain();
             }
             Futures.<Void>settle(forced, null, failure);
@@ -172,24 +186,30 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
             LOGGER.warn("rebuilding the replica of group {}", id());
             applier.detach();
             host.store.destroy(id());
+            wake();
         }
     }
 
-    @Override
-    public long appliedIndex() {
+    long appliedIndex() {
         return applier.appliedIndex();
     }
 
-    @Override
-    public void onProgress() {
+    /** Passes on whatever has changed. */
+    void onProgress() {
         if (isStopped()) {
             return;
         }
-        roles.followLeadership();
+        wake();
+        stages.followRole();
+        stages.sendSoon();
+        if (log.effectiveMembers().getIndex() != membersIndex) {
+            membersIndex = log.effectiveMembers().getIndex();
+            host.peers.membersChanged();
+        }
         applier.apply();
-        log.evictThrough(Math.min(applier.hasState() ? appliedIndex() : Long.MAX_VALUE, roles.sharedIndex()));
+        log.evictThrough(Math.min(applier.hasState() ? appliedIndex() : Long.MAX_VALUE, stages.sharedIndex()));
         announce();
-        roles.duties().ifPresent(LeaderDuties::onProgress);
+        stages.duties().ifPresent(LeaderDuties::onProgress);
     }
 
     GroupLog log() {
@@ -205,16 +225,16 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     }
 
     boolean hasJoined() {
-        return roles.current() instanceof Role.Joined;
+        return stages.current() instanceof Stage.Joined;
     }
 
     /** Whether the replica may fetch from others. */
     boolean isOpen() {
-        return !creating && (hasJoined() || roles.current() instanceof Role.Recovering);
+        return !creating && (hasJoined() || stages.current() instanceof Stage.Recovering);
     }
 
     long leaderId() {
-        return roles.leaderId();
+        return stages.leaderId();
     }
 
     /** The index of the snapshot that this replica could give, or 0. */
@@ -264,7 +284,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     /** Brings the log to a snapshot's position, which has to be durable before the snapshot is. */
     CompletableFuture<Void> prepareFor(GroupPosition position) {
         if (position.getIndex() > log.commitIndex()) {
-            roles.withoutConsensus(() -> {
+            stages.withoutRaft(() -> {
                 if (log.matches(position.getIndex(), position.getTerm())) {
                     log.commit(position.getIndex());
                 } else {
@@ -295,34 +315,51 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     }
 
     void receive(NodeRef sender, GroupMessage message) {
+        wake();
         if (message.hasInquiry()) {
             GroupMessage.Inquiry inquiry = message.getInquiry();
-            roles.duties().ifPresent(duties -> duties.receive(sender, inquiry));
+            stages.duties().ifPresent(duties -> duties.receive(sender, inquiry));
             catchUp.answer(sender, inquiry);
-        } else if (message.hasReport()) {
-            catchUp.receive(sender, message);
-            roles.duties().ifPresent(duties -> duties.receive(sender, message.getReport()));
         } else {
-            if (message.hasAppend() || message.hasBallot()) {
-                invitedAtIndex = Math.max(invitedAtIndex, message.getMembersIndex());
-                catchUp.observe(sender, message);
-            }
-            roles.receive(sender, message);
+            catchUp.receive(sender, message);
+            stages.duties().ifPresent(duties -> duties.receive(sender, message.getReport()));
         }
     }
 
+    void receive(Session from, Message message) {
+        invitedAtIndex = Math.max(invitedAtIndex, message.membersIndex());
+        catchUp.observe(from.node(), message);
+        stages.receive(from, message);
+    }
+
+    /** Has the replica get ticks until it has nothing to do again. */
+    void wake() {
+        if (!awake) {
+            awake = true;
+            host.tickNext(this);
+        }
+    }
+
+    /** Only for a replica that is awake. */
     void tick() {
+        if (isStopped()) {
+            return;
+        }
+        stages.tick();
         onProgress();
-        roles.duties().ifPresent(LeaderDuties::tick);
         catchUp.tick();
         if (catchUp.isAbandoned()) {
             host.forget(this);
+        }
+        awake = false;
+        if (!stages.isQuiet() || !catchUp.isQuiet() || appliedIndex() < log.commitIndex()) {
+            wake();
         }
     }
 
     /** Goes back to where a start leaves it, because the process was restored with its memory and may have lived on. */
     void rewind() {
-        if (!(roles.current() instanceof Role.Forcing) && !isAlone()) {
+        if (!(stages.current() instanceof Stage.Forcing) && !isAlone()) {
             beginAgain();
             if (!log.isBlank()) {
                 log.damage().markRewound();
@@ -332,8 +369,9 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     /** Begins a new incarnation, which trusts no earlier report. */
     void beginAgain() {
-        roles.become(new Role.Recovering<>());
+        stages.become(new Stage.Recovering<>());
         incarnation = new Incarnation(surroundings, host.peers, log);
+        wake();
         announce();
         catchUp.inquireSoon();
     }
@@ -345,8 +383,9 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
 
     /** Ends all activity, for good. */
     void stop() {
-        roles.become(new Role.Stopped<>());
+        stages.become(new Stage.Stopped<>());
         applier.detach();
+        host.peers.membersChanged();
     }
 
     /** Stops, and records that the log holds all that this incarnation has promised. */
@@ -378,7 +417,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     private Optional<Event> join(boolean eager) {
         Optional<Event> reason = incarnation.open();
         if (!isStopped()) {
-            roles.join(eager);
+            stages.join(eager);
         }
         return reason;
     }
@@ -388,7 +427,7 @@ final class Replica<R> implements ReplicatedGroup<R>, Consensus.Owner {
     }
 
     private boolean isStopped() {
-        return roles.current() instanceof Role.Stopped;
+        return stages.current() instanceof Stage.Stopped;
     }
 
     private void announce() {

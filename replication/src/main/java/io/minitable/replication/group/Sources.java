@@ -3,14 +3,12 @@ package io.minitable.replication.group;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.FetchEntriesRequest;
 import io.minitable.protocol.FetchEntriesResponse;
-import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupSnapshotRequest;
 import io.minitable.protocol.GroupSnapshotResponse;
 import io.minitable.replication.SnapshotSource;
 import io.minitable.replication.StateMachine;
-import io.minitable.replication.consensus.Leadership;
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogEnd;
 import java.util.LinkedHashMap;
@@ -52,7 +50,11 @@ final class Sources {
     private CompletableFuture<FetchEntriesResponse> read(GroupLog log, FetchEntriesRequest request) {
         long previousIndex = Math.clamp(request.getAfterIndex(), log.baseIndex(), log.lastIndex());
         surroundings.retention().claim(log.groupId(), request.getReaderId(), previousIndex);
-        GroupMessage.Append.Builder append = Leadership.appendAfter(log, previousIndex);
+        FetchEntriesResponse.Append.Builder append = FetchEntriesResponse.Append.newBuilder()
+                .setPreviousIndex(previousIndex)
+                .setPreviousTerm(log.termAt(previousIndex))
+                .setCommitIndex(log.commitIndex())
+                .setOldest(previousIndex == log.baseIndex());
         FetchEntriesResponse.Builder response = FetchEntriesResponse.newBuilder()
                 .setTerm(log.term())
                 .setLastTerm(log.end().term())
@@ -61,7 +63,7 @@ final class Sources {
         log.read(
                 previousIndex + 1,
                 Math.min(log.lastIndex(), previousIndex + 4L * surroundings.maxPending()),
-                Leadership.APPEND_BYTES,
+                GroupLog.READ_BYTES,
                 entries -> result.complete(
                         response.setAppend(append.addAllEntries(entries)).build()));
         return result;

@@ -1,6 +1,6 @@
 package io.minitable.replication.group;
 
-import io.minitable.replication.consensus.Surroundings;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogLimits;
 import io.minitable.replication.log.SharedLog;

@@ -3,7 +3,6 @@ package io.minitable.replication.log;
 import io.minitable.protocol.FetchEntriesResponse;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
-import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
 import java.util.ArrayList;
@@ -17,8 +16,6 @@ import java.util.stream.Stream;
  * gaps, which others may copy. Until it reaches the lost end again, its end is not all that the replica has promised.
  */
 public final class Damage {
-    private static final int SPLICE_BYTES = 512 << 10;
-
     private final SharedLog shared;
     private final GroupLog log;
     private final List<Fragment> fragments = new ArrayList<>();
@@ -183,7 +180,7 @@ public final class Damage {
                             .setTerm(log.term())
                             .setLastTerm(fragment.end().term())
                             .setLastIndex(fragment.lastIndex());
-                    GroupMessage.Append.Builder append = GroupMessage.Append.newBuilder()
+                    FetchEntriesResponse.Append.Builder append = FetchEntriesResponse.Append.newBuilder()
                             .setPreviousIndex(after.index())
                             .setPreviousTerm(after.term())
                             .setCommitIndex(fragment.commitIndex);
@@ -200,7 +197,7 @@ public final class Damage {
         List<Entry> part = new ArrayList<>();
         long bytes = 0;
         for (Entry entry : fragment.after(index)) {
-            if (bytes >= SPLICE_BYTES) {
+            if (bytes >= GroupLog.READ_BYTES) {
                 break;
             }
             part.add(entry);

@@ -1,6 +1,7 @@
 package io.minitable.replication.log;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLives;
@@ -8,6 +9,7 @@ import io.minitable.protocol.GroupLogRecord;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
+import io.minitable.replication.consensus.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * One replica's term, vote and entries. Every change goes to the shared log; {@link #whenSynced} says when it is
  * durable. A log is <em>blank</em> until it has a base: the committed point after which its entries begin.
  */
-public final class GroupLog {
+public final class GroupLog implements RaftLog {
+    /** About the most that one append, fetch or read carries. */
+    public static final int READ_BYTES = 512 << 10;
+
+    private static final int APPEND_ENTRIES = 512;
+
     private final SharedLog shared;
     private final long groupId;
     private final List<Entry> entries = new ArrayList<>();
@@ -33,7 +40,10 @@ public final class GroupLog {
     private long evictedIndex;
     private long cachedBytes;
     private long statePosition;
-    private long termPosition;
+
+    /** The last state that changed the term, the vote, the incarnations or the entries. Others only repeat or trim. */
+    private long promisePosition;
+
     private long lastPosition;
 
     /** A blank log, of which nothing is stored yet. */
@@ -51,11 +61,12 @@ public final class GroupLog {
         return damage;
     }
 
+    @Override
     public int term() {
         return term;
     }
 
-    /** The id of the node that has this term's vote, or 0. */
+    @Override
     public long votedFor() {
         return votedFor;
     }
@@ -69,14 +80,17 @@ public final class GroupLog {
         return isBlank() && base.hasMembers();
     }
 
+    @Override
     public long baseIndex() {
         return base.getIndex();
     }
 
+    @Override
     public long commitIndex() {
         return commitIndex;
     }
 
+    @Override
     public long lastIndex() {
         return base.getIndex() + entries.size();
     }
@@ -85,12 +99,12 @@ public final class GroupLog {
         return new LogEnd(termAt(lastIndex()), lastIndex());
     }
 
-    /** The term at an index from the base to the last. */
+    @Override
     public int termAt(long index) {
         return index == base.getIndex() ? base.getTerm() : entry(index).term();
     }
 
-    /** Whether the history up to this index is the one in which it has this term. */
+    @Override
     public boolean matches(long index, int expectedTerm) {
         return !isBlank() && (index < baseIndex() || (index <= lastIndex() && termAt(index) == expectedTerm));
     }
@@ -108,11 +122,12 @@ public final class GroupLog {
         return base.getMembers();
     }
 
+    @Override
     public GroupMembers committedMembers() {
         return membersAt(commitIndex);
     }
 
-    /** The members that decide quorums: a change counts from when it is appended. */
+    @Override
     public GroupMembers effectiveMembers() {
         return membersAt(Long.MAX_VALUE);
     }
@@ -125,7 +140,7 @@ public final class GroupLog {
                 .build();
     }
 
-    /** The last index that is on this node's disk. */
+    @Override
     public long syncedIndex() {
         long index = lastIndex();
         while (index > baseIndex() && !isSynced(index)) {
@@ -147,11 +162,12 @@ public final class GroupLog {
         return cachedBytes;
     }
 
+    @Override
     public void vote(int newTerm, long nodeId) {
         term = newTerm;
         votedFor = nodeId;
         writeState(false);
-        termPosition = statePosition;
+        promisePosition = statePosition;
     }
 
     public GroupLives incarnations() {
@@ -161,6 +177,7 @@ public final class GroupLog {
     public void setIncarnations(GroupLives changed) {
         incarnations = changed;
         writeState(false);
+        promisePosition = statePosition;
     }
 
     /** Moves to a term, without a vote, if it is higher than this log's. */
@@ -170,7 +187,7 @@ public final class GroupLog {
         }
     }
 
-    /** Adds an entry, dropping any from its index on. */
+    @Override
     public void append(GroupEntry content) {
         checkState(
                 content.getIndex() > commitIndex,
@@ -195,7 +212,7 @@ public final class GroupLog {
         }
     }
 
-    /** Notes that an index is committed. That is stored with the next record. */
+    @Override
     public void commit(long index) {
         commitIndex = Math.max(commitIndex, Math.min(index, lastIndex()));
     }
@@ -208,6 +225,7 @@ public final class GroupLog {
         evictedIndex = newBase.getIndex();
         raiseTerm(newBase.getTerm());
         writeState(true);
+        promisePosition = statePosition;
     }
 
     /** Runs the task once all changes so far are durable, which may be at once. */
@@ -215,9 +233,33 @@ public final class GroupLog {
         shared.whenSynced(lastPosition, task);
     }
 
-    /** Runs the task once the term and the vote are durable, which may be at once. */
-    public void whenTermSynced(Runnable task) {
-        shared.whenSynced(termPosition, task);
+    /** Whether all changes so far are durable. */
+    public boolean isSynced() {
+        return shared.isSynced(lastPosition);
+    }
+
+    @Override
+    public boolean isStateSynced() {
+        return shared.isSynced(promisePosition);
+    }
+
+    @Override
+    public long appendLimit(long previousIndex) {
+        long index = previousIndex;
+        long limit = Math.min(lastIndex(), previousIndex + APPEND_ENTRIES);
+        for (long bytes = 0; index < limit && bytes < READ_BYTES; ) {
+            bytes += entry(++index).sizeBytes;
+        }
+        return index;
+    }
+
+    /** The entries from one that is on the heap up to another. */
+    public List<GroupEntry> cached(long fromIndex, long toIndex) {
+        List<GroupEntry> contents = new ArrayList<>((int) (toIndex - fromIndex + 1));
+        for (long index = fromIndex; index <= toIndex; index++) {
+            contents.add(requireNonNull(entry(index).content));
+        }
+        return contents;
     }
 
     /** An entry's content if that is on the heap. */
@@ -305,7 +347,7 @@ public final class GroupLog {
         });
     }
 
-    /** Whether entries of any group have been written since the state, so that a hole among them would hide this log's end. */
+    /** Whether entries of any group, or floors, have been written since the state, so that a hole among them would hide this log's end. */
     public boolean isStateOld() {
         return shared.hasEntryAfter(statePosition);
     }

@@ -54,7 +54,7 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
         segments.deleteSpares();
         segments.keep(last, endOffset);
         long endPosition = Segments.position(last, endOffset);
-        shared.resume(first, endPosition, replays.syncedPosition() <= endPosition ? replays.bookmarkedRun() : 0);
+        shared.resume(first, endPosition, replays.syncedPosition() <= endPosition ? replays.bookmarkedRun() : 0, replays.floor);
         NavigableMap<Long, GroupLog> logs = new TreeMap<>();
         replays.byGroup.forEach((groupId, replay) -> {
             replay.pass(replays.holes);
@@ -68,6 +68,7 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
         final Map<Long, Replay> byGroup = new TreeMap<>();
         final Optional<Bookmark> bookmark;
         long lastRun;
+        long floor;
         int holes;
 
         Replays(Optional<Bookmark> bookmark) {
@@ -77,6 +78,10 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
         @Override
         public void visit(GroupLogRecord record, long position, int sizeBytes) {
             lastRun = record.getBeginsWrite() ? record.getRun() : lastRun;
+            floor = Math.max(floor, record.getFloor());
+            if (record.getGroupId() == SharedLog.NO_GROUP) {
+                return;
+            }
             Replay replay = byGroup.computeIfAbsent(record.getGroupId(), _ -> new Replay());
             replay.pass(holes);
             replay.add(record, position, sizeBytes);

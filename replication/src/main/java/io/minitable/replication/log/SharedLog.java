@@ -27,6 +27,8 @@ public final class SharedLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
     private static final Duration STALL = Duration.ofMillis(700);
 
+    static final long NO_GROUP = -1;
+
     private static final Duration NOTABLY_SLOW = Duration.ofMillis(250);
 
     private final Environment environment;
@@ -41,6 +43,10 @@ public final class SharedLog {
     private Supplier<CompletableFuture<Void>> saveState = Futures::done;
     private List<Batch> unwritten = new ArrayList<>();
     private List<Waiter> waiters = new ArrayList<>();
+    private Runnable onSynced = () -> {};
+    private long floor;
+    private long recordedFloor;
+    private long syncedFloor;
     private long wholeRun;
     private int firstSegment;
     private long nextPosition;
@@ -100,6 +106,30 @@ public final class SharedLog {
     /** Whether that run was the last to write here, and is known to have synced nothing that recovery did not find. */
     public boolean holdsAllOf(long earlierRun) {
         return earlierRun != 0 && earlierRun == wholeRun;
+    }
+
+    /** The time at or below which the node's leaders commit nothing new. */
+    public long floor() {
+        return floor;
+    }
+
+    public long syncedFloor() {
+        return syncedFloor;
+    }
+
+    /** Stores a higher floor, before any later record. A log that takes no entries stores it only with such a record. */
+    public void raiseFloor(long time) {
+        if (time > floor) {
+            floor = time;
+            if (!isBacklogged()) {
+                lastEntryPosition = append(GroupLogRecord.newBuilder().setGroupId(NO_GROUP)).position();
+            }
+        }
+    }
+
+    /** The listener runs after each sync, once those who waited for it have been told. */
+    public void onSynced(Runnable listener) {
+        onSynced = listener;
     }
 
     /** The position up to which every record is durable. */
@@ -175,7 +205,10 @@ public final class SharedLog {
         return writer.run(segments::removeBookmark);
     }
 
-    void resume(int firstSegment, long position, long wholeRun) {
+    void resume(int firstSegment, long position, long wholeRun, long storedFloor) {
+        this.floor = storedFloor;
+        this.recordedFloor = storedFloor;
+        this.syncedFloor = storedFloor;
         this.wholeRun = wholeRun;
         this.firstSegment = firstSegment;
         this.nextPosition = position;
@@ -210,6 +243,10 @@ public final class SharedLog {
             unwritten.add(new Batch(nextPosition, new ArrayList<>()));
         }
         List<GroupLogRecord> records = unwritten.getLast().records();
+        if (floor > recordedFloor || records.isEmpty()) {
+            builder.setFloor(floor);
+            recordedFloor = floor;
+        }
         records.add(builder.setBeginsWrite(records.isEmpty())
                 .setRun(records.isEmpty() ? run : 0)
                 .build());
@@ -254,6 +291,7 @@ public final class SharedLog {
         List<Batch> batches = unwritten;
         unwritten = new ArrayList<>();
         long endPosition = nextPosition;
+        long endFloor = recordedFloor;
         long bytes = unsyncedBytes;
         writingSinceNanos = environment.loop().nanoTime();
         haltOnFailure(writer.run(() -> {
@@ -275,7 +313,9 @@ public final class SharedLog {
                     if (writing) {
                         pace.atNextTurn(this::write);
                     }
+                    syncedFloor = endFloor;
                     wakeWaiters();
+                    onSynced.run();
                 }));
     }
 

@@ -1,4 +1,4 @@
-package io.minitable.replication.consensus;
+package io.minitable.replication.exchange;
 
 import io.minitable.protocol.GroupBatch;
 import java.util.HashMap;

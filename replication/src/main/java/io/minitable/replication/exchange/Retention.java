@@ -1,5 +1,6 @@
-package io.minitable.replication.consensus;
+package io.minitable.replication.exchange;
 
+import io.minitable.replication.consensus.Ticker;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,5 +1,7 @@
-package io.minitable.replication.consensus;
+package io.minitable.replication.exchange;
 
+import io.minitable.replication.consensus.Contacts;
+import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.log.SharedLog;
 import io.minitable.rpc.Environment;
 
@@ -12,6 +14,7 @@ public record Surroundings(
         Environment environment,
         SharedLog sharedLog,
         Ticker ticker,
+        Contacts contacts,
         Outbox outbox,
         Retention retention,
         int maxPending) {

@@ -1,10 +1,10 @@
-package io.minitable.replication.consensus;
+package io.minitable.replication.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRef;
-import io.minitable.replication.consensus.Rounds.Finding;
+import io.minitable.replication.exchange.Rounds.Finding;
 import org.junit.jupiter.api.Test;
 
 class RoundsTest {

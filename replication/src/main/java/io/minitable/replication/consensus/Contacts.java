@@ -1,0 +1,132 @@
+package io.minitable.replication.consensus;
+
+import io.minitable.protocol.GroupBeat;
+import io.minitable.protocol.NodeRef;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** What all the groups of a node share: its generation, its rounds, and a session with each peer. */
+public final class Contacts {
+    /** A node hears from each peer more often than this, unless something is wrong. */
+    static final int DOUBT_TICKS = 7;
+
+    /** A generation that is less than this behind the latest is of the same process, and its batch is late. */
+    private static final long LATE_GENERATIONS = 1L << 32;
+
+    final long selfId;
+    final Ticker ticker;
+    final RandomGenerator random;
+
+    private final Map<Long, Session> sessions = new LinkedHashMap<>();
+    private final Map<Long, Long> roundsToEcho = new LinkedHashMap<>();
+    private long generation;
+    private long firstRound;
+    private long round;
+    private boolean roundSent;
+    private boolean changed;
+
+    public Contacts(long selfId, Ticker ticker, RandomGenerator random) {
+        this.selfId = selfId;
+        this.ticker = ticker;
+        this.random = random;
+        beginRun();
+    }
+
+    /** Takes numbers that no other run of the process has used. No group may be running. */
+    public void beginRun() {
+        generation = random.nextLong();
+        firstRound = random.nextLong() >>> 2;
+        round = firstRound;
+    }
+
+    /** The beat for a peer, as yet without the floors. */
+    public GroupBeat.Builder beat(long peerId) {
+        roundSent = true;
+        return GroupBeat.newBuilder()
+                .setGeneration(generation)
+                .setRound(round)
+                .setEcho(roundsToEcho.getOrDefault(peerId, 0L));
+    }
+
+    /** Takes a beat, and gives the session of the messages that came with it. The caller has raised its floor. */
+    public Session hear(NodeRef sender, GroupBeat beat) {
+        Session session = sessions.get(sender.getId());
+        if (session == null || session.generation != beat.getGeneration()) {
+            if (session != null && Long.compareUnsigned(session.generation - beat.getGeneration(), LATE_GENERATIONS) < 0) {
+                return overhear(sender, beat);
+            }
+            if (session != null) {
+                session.ended = true;
+            }
+            session = new Session(sender, beat.getGeneration());
+            sessions.put(sender.getId(), session);
+        }
+        changed |= !isLive(session);
+        roundsToEcho.put(sender.getId(), beat.getRound());
+        session.heardTick = ticker.now();
+        session.syncedFloor = Math.max(session.syncedFloor, beat.getSyncedFloor());
+        session.diskFull = beat.getDiskFull();
+        if (beat.getEcho() > firstRound && beat.getEcho() <= round) {
+            session.echo = Math.max(session.echo, beat.getEcho());
+        }
+        return session;
+    }
+
+    /** The session of a beat that is out of order, and from which nothing is learned. */
+    public Session overhear(NodeRef sender, GroupBeat beat) {
+        Session session = sessions.get(sender.getId());
+        if (session == null || session.generation != beat.getGeneration()) {
+            session = new Session(sender, beat.getGeneration());
+            session.ended = true;
+        }
+        return session;
+    }
+
+    /** To be called at each tick. */
+    public void tick() {
+        for (Session session : sessions.values()) {
+            changed |= ticker.since(session.heardTick) == DOUBT_TICKS;
+        }
+    }
+
+    /** Whether a generation has ended, or a peer has come or gone, since the last call. Quiet groups then need a tick. */
+    public boolean takeChange() {
+        boolean was = changed;
+        changed = false;
+        return was;
+    }
+
+    public boolean hasChanged() {
+        return changed;
+    }
+
+    long generation() {
+        return generation;
+    }
+
+    /** Withdraws what the beats say of every group, as it is no longer true of one. */
+    void endGeneration() {
+        generation++;
+        changed = true;
+    }
+
+    /** A round that no peer has seen yet. */
+    long nextRound() {
+        if (roundSent || round == firstRound) {
+            round++;
+            roundSent = false;
+        }
+        return round;
+    }
+
+    boolean isLive(Session session) {
+        return !session.ended && ticker.since(session.heardTick) < DOUBT_TICKS;
+    }
+
+    /** Whether the peer is heard from, in whatever generation. */
+    boolean isHeard(long peerId) {
+        Session session = sessions.get(peerId);
+        return session != null && isLive(session);
+    }
+}

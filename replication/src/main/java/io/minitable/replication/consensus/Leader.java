@@ -1,0 +1,335 @@
+package io.minitable.replication.consensus;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupEntry;
+import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.NodeRef;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One term as the leader. */
+public final class Leader implements Role {
+    private static final int HEARTBEAT_TICKS = 3;
+    private static final int SILENCE_TICKS = 12;
+    private static final int QUORUM_TICKS = Raft.ELECTION_TICKS + 6;
+    private static final int TRANSFER_TICKS = 20;
+
+    private final Contacts contacts;
+    private final Ticker ticker;
+    private final RaftLog log;
+    private final long firstIndex;
+
+    private Progress[] followers = {};
+    private int voterCount;
+    private long committedMembersIndex;
+    private @Nullable Progress successor;
+    private long transferTick;
+    private boolean takeOverDue;
+    private boolean asking;
+
+    Leader(Contacts contacts, RaftLog log) {
+        this.contacts = contacts;
+        this.ticker = contacts.ticker;
+        this.log = log;
+        this.firstIndex = log.lastIndex() + 1;
+        followMembers();
+        append(GroupEntry.newBuilder());
+    }
+
+    /** The index of this term's first entry. Once that is applied, so is all that earlier leaders committed. */
+    public long firstIndex() {
+        return firstIndex;
+    }
+
+    /** Appends a command after the log's last index. */
+    public void propose(ByteString command) {
+        append(GroupEntry.newBuilder().setCommand(command));
+    }
+
+    /** Appends a change of one member, once an entry of this term and all earlier changes are committed. */
+    public void changeMembers(GroupMembers members) {
+        checkState(
+                log.commitIndex() >= Math.max(firstIndex, log.effectiveMembers().getIndex())
+                        && Members.isVoter(members, contacts.selfId)
+                        && members.getVotersCount() <= Members.MAX_VOTERS + 1,
+                "these cannot be the members now: %s",
+                members);
+        append(GroupEntry.newBuilder().setMembers(members.toBuilder().setIndex(log.lastIndex() + 1)));
+        followMembers();
+    }
+
+    /** Asks the voters whether this replica still leads. It does as of now, once {@link #confirmedRound} reaches the result. */
+    public long beginRound() {
+        asking = true;
+        return contacts.nextRound();
+    }
+
+    /** 0 until an entry of this term is committed. */
+    public long confirmedRound() {
+        return log.commitIndex() < firstIndex ? 0 : majority(Long.MAX_VALUE, Progress::echo);
+    }
+
+    /** A time that the floor of every later leader has reached, or 0. */
+    public long closedTime(long ownSyncedFloor) {
+        return log.commitIndex() < firstIndex ? 0 : majority(ownSyncedFloor, Progress::syncedFloor);
+    }
+
+    /** The node that leadership is being handed to. Meanwhile nothing may be appended. */
+    public @Nullable NodeRef successor() {
+        return successor != null && ticker.since(transferTick) < TRANSFER_TICKS ? successor.node : null;
+    }
+
+    /** Begins to hand over, if the target is a voter that has a state machine and lags by no more than so many entries. */
+    public void transferTo(NodeRef target, long maxLag) {
+        Progress follower = find(target.getId());
+        if (successor() == null
+                && follower != null
+                && follower.voter
+                && Members.isVoter(log.committedMembers(), target.getId())
+                && isAcknowledging(target)
+                && appliedIndex(target) > 0
+                && log.lastIndex() - appliedIndex(target) <= maxLag) {
+            successor = follower;
+            transferTick = ticker.now();
+            takeOverDue = true;
+        }
+    }
+
+    /** Whether a member has lately acknowledged entries, which one that may not vote yet never does. */
+    public boolean isAcknowledging(NodeRef member) {
+        Progress follower = find(member.getId());
+        return follower == null ? member.getId() == contacts.selfId : isAcknowledging(follower);
+    }
+
+    /** Whether another member has synced the whole log. */
+    public boolean hasSyncedAll(NodeRef member) {
+        Progress follower = find(member.getId());
+        return follower != null && follower.matchedIndex == log.lastIndex();
+    }
+
+    /** Whether no follower has said that its disk is full. */
+    public boolean followersHaveRoom() {
+        return Arrays.stream(followers).noneMatch(follower -> follower.session != null && follower.session.diskFull);
+    }
+
+    /** How far a member lately said that it has applied, or 0. */
+    public long appliedIndex(NodeRef member) {
+        Progress follower = find(member.getId());
+        return follower != null && ticker.since(Math.max(follower.heardTick(), follower.reportedTick)) < SILENCE_TICKS
+                ? follower.appliedIndex
+                : 0;
+    }
+
+    /** Notes the progress of a member that catches up by itself. */
+    public void heard(long nodeId, long appliedIndex) {
+        Progress follower = find(nodeId);
+        if (follower != null) {
+            follower.reportedTick = ticker.now();
+            follower.appliedIndex = appliedIndex;
+        }
+    }
+
+    /** The index up to which every follower that keeps up has the log. */
+    public long sharedIndex() {
+        long index = Long.MAX_VALUE;
+        for (Progress follower : followers) {
+            if (isAcknowledging(follower)) {
+                index = Math.min(index, follower.matchedIndex);
+            }
+        }
+        return index;
+    }
+
+    /** Tells the followers the commit index now. They usually learn it with the next entry or heartbeat. */
+    public void announceCommit() {
+        for (Progress follower : followers) {
+            follower.due = true;
+        }
+    }
+
+    void receive(Session from, Message.Ack ack) {
+        Progress follower = find(from.node().getId());
+        if (follower == null) {
+            return;
+        }
+        if (follower.session == null || !from.ended) {
+            follower.session = from;
+        }
+        follower.answeredTick = ticker.now();
+        follower.appliedIndex = ack.appliedIndex();
+        follower.leaderGeneration = ack.leaderGeneration();
+        if (ack.matched()) {
+            checkState(ack.index() <= log.lastIndex(), "a follower has acknowledged what its leader lacks");
+            follower.matched(ack.index(), ticker.now());
+            commit();
+        } else {
+            follower.refused(ack.index(), ack.hintIndex(), log.baseIndex());
+        }
+    }
+
+    /** Commits what most voters have synced. Entries of earlier terms follow one of this term. */
+    void commit() {
+        long index = majority(log.syncedIndex(), follower -> follower.matchedIndex);
+        if (index >= firstIndex) {
+            log.commit(index);
+        }
+    }
+
+    /** Sends a member that asks for votes a heartbeat. */
+    void remind(long nodeId) {
+        Progress follower = find(nodeId);
+        if (follower != null) {
+            follower.due = true;
+        }
+    }
+
+    void tick() {
+        for (Progress follower : followers) {
+            boolean unaware = follower.session != null
+                    && !follower.unanswered
+                    && (follower.session.ended || follower.leaderGeneration != contacts.generation());
+            follower.due |= unaware || (!isSettled(follower) && ticker.since(follower.sentTick) >= HEARTBEAT_TICKS);
+        }
+        takeOverDue |= successor != null;
+    }
+
+    boolean hasLostItsVoters() {
+        return voterSilenceTicks() > QUORUM_TICKS;
+    }
+
+    /** Whether beats say all that there is to say. A member that has long been gone is tried again when it is heard. */
+    boolean isQuiet() {
+        for (Progress follower : followers) {
+            boolean gone = ticker.since(follower.heardTick()) > QUORUM_TICKS && !contacts.isHeard(follower.node.getId());
+            if (!gone && !isSettled(follower)) {
+                return false;
+            }
+        }
+        return log.commitIndex() == log.lastIndex()
+                && successor() == null
+                && voterSilenceTicks() < Contacts.DOUBT_TICKS;
+    }
+
+    void emit(Output output) {
+        if (!log.isStateSynced()) {
+            return;
+        }
+        if (committedMembersIndex != log.committedMembers().getIndex()) {
+            followMembers();
+        }
+        for (Progress follower : followers) {
+            if (asking && follower.voter) {
+                follower.due |= !follower.unanswered && (follower.session == null || follower.session.ended);
+                output.ask(follower.node);
+            }
+            if (follower.committedMember) {
+                emit(output, follower);
+            }
+        }
+        asking = false;
+        if (takeOverDue && successor != null && successor() != null && successor.matchedIndex == log.lastIndex()) {
+            output.send(successor.node, new Message.TakeOver(log.term(), log.lastIndex()));
+            takeOverDue = false;
+        }
+    }
+
+    /** A follower that does not answer gets no more entries, so a dead one costs no reads. */
+    private void emit(Output output, Progress follower) {
+        if (follower.sentIndex < log.baseIndex()) {
+            follower.probeAt(log.baseIndex());
+        }
+        long previousIndex = follower.sentIndex;
+        boolean oldest = previousIndex == log.baseIndex();
+        boolean mayNeedSnapshot = oldest && follower.probing;
+        boolean withEntries = previousIndex < log.lastIndex() && follower.takesEntries() && !mayNeedSnapshot;
+        if (withEntries || follower.due) {
+            long throughIndex = withEntries ? log.appendLimit(previousIndex) : previousIndex;
+            follower.sent(throughIndex, ticker.now());
+            output.send(
+                    follower.node,
+                    new Message.Append(
+                            log.term(),
+                            committedMembersIndex,
+                            previousIndex,
+                            log.termAt(previousIndex),
+                            log.commitIndex(),
+                            oldest,
+                            List.of()),
+                    throughIndex);
+        }
+    }
+
+    private void append(GroupEntry.Builder entry) {
+        for (Progress follower : followers) {
+            follower.matchedTick = follower.matchedTick(log.lastIndex());
+        }
+        log.append(entry.setIndex(log.lastIndex() + 1).setTerm(log.term()).build());
+    }
+
+    private void followMembers() {
+        GroupMembers members = log.effectiveMembers();
+        if (Arrays.stream(followers).anyMatch(follower -> !Members.isMember(members, follower.node.getId()))) {
+            contacts.endGeneration();
+        }
+        followers = Members.others(List.of(members), contacts.selfId).values().stream()
+                .map(node -> {
+                    Progress known = find(node.getId());
+                    Progress follower = known == null ? new Progress(node, log.lastIndex(), ticker.now()) : known;
+                    follower.voter = Members.isVoter(members, node.getId());
+                    follower.committedMember = Members.isMember(log.committedMembers(), node.getId());
+                    return follower;
+                })
+                .toArray(Progress[]::new);
+        voterCount = members.getVotersCount();
+        committedMembersIndex = log.committedMembers().getIndex();
+    }
+
+    /** The highest value that most voters have reached. */
+    private long majority(long own, ToLongFunction<Progress> value) {
+        long best = isReachedByMost(own, own, value) ? own : 0;
+        for (Progress follower : followers) {
+            long candidate = value.applyAsLong(follower);
+            if (candidate > best && isReachedByMost(candidate, own, value)) {
+                best = candidate;
+            }
+        }
+        return best;
+    }
+
+    private boolean isReachedByMost(long candidate, long own, ToLongFunction<Progress> value) {
+        int count = own >= candidate ? 1 : 0;
+        for (Progress follower : followers) {
+            count += follower.voter && value.applyAsLong(follower) >= candidate ? 1 : 0;
+        }
+        return 2 * count > voterCount;
+    }
+
+    private long voterSilenceTicks() {
+        return ticker.since(majority(ticker.now(), Progress::heardTick));
+    }
+
+    private boolean isAcknowledging(Progress follower) {
+        return ticker.since(follower.matchedTick(log.lastIndex())) < SILENCE_TICKS;
+    }
+
+    private boolean isSettled(Progress follower) {
+        return follower.matchedIndex == log.lastIndex()
+                && follower.appliedIndex >= log.commitIndex()
+                && follower.leaderGeneration == contacts.generation()
+                && follower.session != null
+                && contacts.isLive(follower.session);
+    }
+
+    private @Nullable Progress find(long nodeId) {
+        for (Progress follower : followers) {
+            if (follower.node.getId() == nodeId) {
+                return follower;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,292 @@
+package io.minitable.replication.consensus;
+
+import io.minitable.protocol.NodeRef;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's part in elections and agreement. While it runs, nothing else may change its log's entries or term. */
+public final class Raft {
+    /** How long a follower waits for its leader, at least. */
+    public static final int ELECTION_TICKS = 14;
+
+    /** A follower gives no vote if its leader was heard this recently. Others may have heard it a little earlier. */
+    private static final int LOYAL_TICKS = ELECTION_TICKS - 3;
+
+    private static final int SPREAD_TICKS = 2;
+    private static final int MIN_RETRY_TICKS = 3;
+    private static final int MAX_RETRY_TICKS = 8;
+
+    private final Contacts contacts;
+    private final Ticker ticker;
+    private final RaftLog log;
+    private final List<Outgoing> outgoing = new ArrayList<>(0);
+    private Role role;
+    private int divergedTerm;
+
+    /** It has encouraged another candidate, and does not stand against it before this tick. */
+    private long yieldUntilTick;
+
+    private record Outgoing(NodeRef target, Message message) {}
+
+    /** An eager replica stands for election at once, and any other only after a leader's usual time of silence. */
+    public Raft(Contacts contacts, RaftLog log, boolean eager) {
+        this.contacts = contacts;
+        this.ticker = contacts.ticker;
+        this.log = log;
+        this.role = newFollower();
+        if (eager || log.effectiveMembers().getVotersCount() == 1) {
+            stand(true, true);
+        }
+    }
+
+    /** The present term as the leader, if this replica leads. */
+    public @Nullable Leader leader() {
+        return role instanceof Leader leader ? leader : null;
+    }
+
+    /** The leader's id, or 0. */
+    public long leaderId() {
+        return switch (role) {
+            case Leader _ -> contacts.selfId;
+            case Follower follower when follower.leader() instanceof Session leader ->
+                leader.node().getId();
+            case Follower _, Candidate _ -> 0;
+        };
+    }
+
+    /**
+     * Whether this term's leader lacks what was committed here, as it can after most voters have gone back in time. The
+     * replica may have the last copy, so it takes nothing from that leader.
+     */
+    public boolean hasDiverged() {
+        return divergedTerm == log.term();
+    }
+
+    /** Leaves its role. That is all there is to stopping it. */
+    public void resign() {
+        become(newFollower());
+    }
+
+    public void receive(Session from, Message message) {
+        switch (message) {
+            case Message.Append append -> receive(from, append);
+            case Message.Ack ack -> {
+                if (role instanceof Leader leader && ack.term() == log.term()) {
+                    leader.receive(from, ack);
+                }
+            }
+            case Message.Ballot ballot -> receive(from.node(), ballot);
+            case Message.Vote vote -> receive(from.node(), vote);
+            case Message.TakeOver(int term, long lastIndex) -> {
+                if (term == log.term() && lastIndex == log.lastIndex() && role instanceof Follower) {
+                    stand(false, false);
+                }
+            }
+        }
+    }
+
+    /** To be called when more of the log has become durable. */
+    public void onSynced() {
+        if (role instanceof Leader leader) {
+            leader.commit();
+        }
+    }
+
+    /** To be called at each tick, unless the replica {@link #isQuiet} and the {@link Contacts} have not changed. */
+    public void tick() {
+        switch (role) {
+            case Leader leader when leader.hasLostItsVoters() -> resign();
+            case Leader leader -> leader.tick();
+            case Follower follower -> standIfAfter(follower.deadlineTick());
+            case Candidate candidate -> standIfAfter(candidate.retryTick());
+        }
+    }
+
+    public boolean isQuiet() {
+        return outgoing.isEmpty()
+                && switch (role) {
+                    case Leader leader -> leader.isQuiet();
+                    case Follower follower ->
+                        follower.leader() instanceof Session leader
+                                && contacts.isLive(leader)
+                                && !follower.owesAnswer();
+                    case Candidate _ -> false;
+                };
+    }
+
+    /**
+     * Gives what there is to send now. The generation must not change before the batches have their beats.
+     *
+     * @param appliedIndex the state machine's, or 0 if there is none
+     */
+    public void emit(Output output, long appliedIndex) {
+        if (!outgoing.isEmpty() && log.isStateSynced() && log.syncedIndex() == log.lastIndex()) {
+            outgoing.forEach(next -> output.send(next.target(), next.message()));
+            outgoing.clear();
+        }
+        switch (role) {
+            case Leader leader -> leader.emit(output);
+            case Follower follower -> follower.emit(output, appliedIndex);
+            case Candidate _ -> {}
+        }
+    }
+
+    private void receive(Session from, Message.Append append) {
+        if (append.term() < log.term()) {
+            send(from.node(), new Message.Vote(log.term(), false, false));
+            return;
+        }
+        enter(append.term());
+        if (!hasDiverged() && contradictsCommitted(append)) {
+            divergedTerm = log.term();
+            resign();
+        }
+        if (hasDiverged()) {
+            return;
+        }
+        if (role instanceof Candidate) {
+            resign();
+        }
+        if (!(role instanceof Follower follower)) {
+            throw new IllegalStateException("term " + log.term() + " has two leaders");
+        }
+        follower.receive(from, append, ticker.now());
+    }
+
+    private boolean contradictsCommitted(Message.Append append) {
+        boolean differs = append.previousIndex() <= log.commitIndex()
+                && !log.matches(append.previousIndex(), append.previousTerm());
+        for (int i = 0; i < append.entries().size() && append.previousIndex() + i < log.commitIndex(); i++) {
+            differs |= !log.matches(append.previousIndex() + i + 1, append.entries().get(i).getTerm());
+        }
+        return differs;
+    }
+
+    private void receive(NodeRef sender, Message.Ballot ballot) {
+        boolean granted;
+        if (ballot.sticky() && hasLeader()) {
+            granted = false;
+            if (role instanceof Leader leader) {
+                leader.remind(sender.getId());
+            }
+        } else if (ballot.preVote()) {
+            granted = ballot.term() > log.term() && isAsComplete(ballot);
+            if (granted) {
+                yieldTo(sender);
+            }
+        } else {
+            enter(ballot.term());
+            granted = ballot.term() == log.term()
+                    && (log.votedFor() == sender.getId() || (log.votedFor() == 0 && isAsComplete(ballot)));
+            if (granted && log.votedFor() == 0) {
+                log.vote(log.term(), sender.getId());
+                yieldUntilTick = ticker.now() + MAX_RETRY_TICKS;
+            }
+        }
+        send(sender, new Message.Vote(granted ? ballot.term() : log.term(), ballot.preVote(), granted));
+    }
+
+    /** Of two that ask each other at once, only the one with the lower id goes on, so they do not split the vote. */
+    private void yieldTo(NodeRef rival) {
+        yieldUntilTick = ticker.now() + MIN_RETRY_TICKS;
+        if (role instanceof Candidate candidate && candidate.preVote() && rival.getId() < contacts.selfId) {
+            role = candidate.abandoned();
+        }
+    }
+
+    private void receive(NodeRef sender, Message.Vote vote) {
+        if (!vote.granted()) {
+            enter(vote.term());
+        } else if (role instanceof Candidate candidate
+                && candidate.term() == vote.term()
+                && candidate.preVote() == vote.preVote()) {
+            candidate.granted().add(sender.getId());
+            count(candidate);
+        }
+    }
+
+    private void standIfAfter(long tick) {
+        if (ticker.now() >= Math.max(tick, yieldUntilTick)) {
+            stand(true, true);
+        }
+    }
+
+    private void stand(boolean preVote, boolean sticky) {
+        if (!Members.isVoter(log.effectiveMembers(), contacts.selfId)) {
+            resign();
+            return;
+        }
+        int term = log.term() + 1;
+        long retryTick = ticker.now() + contacts.random.nextInt(MIN_RETRY_TICKS, MAX_RETRY_TICKS + 1);
+        Candidate candidate = new Candidate(term, preVote, retryTick, new HashSet<>(Set.of(contacts.selfId)));
+        become(candidate);
+        if (!preVote) {
+            log.vote(term, contacts.selfId);
+        }
+        Message ballot = new Message.Ballot(
+                term, log.committedMembers().getIndex(), preVote, sticky, lastTerm(), log.lastIndex());
+        for (NodeRef voter : log.effectiveMembers().getVotersList()) {
+            if (voter.getId() != contacts.selfId) {
+                send(voter, ballot);
+            }
+        }
+        count(candidate);
+    }
+
+    private void count(Candidate candidate) {
+        if (candidate.hasWon(log.effectiveMembers())) {
+            if (candidate.preVote()) {
+                stand(false, true);
+            } else {
+                become(new Leader(contacts, log));
+            }
+        }
+    }
+
+    /** Moves to a term if it is higher. */
+    private void enter(int term) {
+        if (term > log.term()) {
+            log.vote(term, 0);
+            // A candidate keeps its pace, so a term that it had missed delays no election.
+            if (role instanceof Candidate candidate) {
+                role = candidate.abandoned();
+            } else {
+                resign();
+            }
+        }
+    }
+
+    private void become(Role next) {
+        if (leaderId() != 0) {
+            contacts.endGeneration();
+        }
+        role = next;
+    }
+
+    private Follower newFollower() {
+        return new Follower(log, ticker.now(), ELECTION_TICKS + contacts.random.nextInt(SPREAD_TICKS + 1));
+    }
+
+    private boolean hasLeader() {
+        return leaderId() != 0
+                && !(role instanceof Follower follower && ticker.since(follower.heardTick()) >= LOYAL_TICKS);
+    }
+
+    private boolean isAsComplete(Message.Ballot ballot) {
+        return ballot.lastTerm() != lastTerm() ? ballot.lastTerm() > lastTerm() : ballot.lastIndex() >= log.lastIndex();
+    }
+
+    private int lastTerm() {
+        return log.termAt(log.lastIndex());
+    }
+
+    /** A message replaces one of its kind that still waits for the disk, so that a hung disk gathers none. */
+    private void send(NodeRef target, Message message) {
+        outgoing.removeIf(waiting ->
+                waiting.target().getId() == target.getId() && waiting.message().getClass() == message.getClass());
+        outgoing.add(new Outgoing(target, message));
+    }
+}

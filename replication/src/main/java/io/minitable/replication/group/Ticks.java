@@ -1,0 +1,48 @@
+package io.minitable.replication.group;
+
+import io.minitable.replication.consensus.Contacts;
+import io.minitable.replication.exchange.Surroundings;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Gives ticks to the replicas that have something to do. The others sleep until they get work, or the contacts change. */
+final class Ticks {
+    private final Surroundings surroundings;
+    private final Contacts contacts;
+    private final Collection<? extends Replica<?>> replicas;
+    private List<Replica<?>> awake = new ArrayList<>();
+    private long hurriedTick;
+
+    Ticks(Surroundings surroundings, Collection<? extends Replica<?>> replicas) {
+        this.surroundings = surroundings;
+        this.contacts = surroundings.contacts();
+        this.replicas = replicas;
+    }
+
+    void add(Replica<?> replica) {
+        awake.add(replica);
+    }
+
+    /** Ticks the replicas that are awake, or all. A second time within one tick does no harm. */
+    void run(boolean all) {
+        if (contacts.takeChange() || all) {
+            replicas.forEach(Replica::wake);
+        }
+        List<Replica<?>> due = awake;
+        awake = new ArrayList<>();
+        due.forEach(Replica::tick);
+    }
+
+    boolean anyRecovering() {
+        return !awake.stream().allMatch(Replica::hasJoined);
+    }
+
+    /** Once a generation has ended, time stands still for idle groups until they have spoken. Once a tick, they do so at once. */
+    void hurryIfChanged() {
+        if (contacts.hasChanged() && hurriedTick != surroundings.ticker().now()) {
+            hurriedTick = surroundings.ticker().now();
+            surroundings.outbox().atEndOfTurn(() -> run(false));
+        }
+    }
+}
