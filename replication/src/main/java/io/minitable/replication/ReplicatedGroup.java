@@ -31,6 +31,9 @@ public interface ReplicatedGroup<R> {
     /** The members as of an index that is being applied: the founders of a child split off there. */
     GroupMembers membersAt(long index);
 
+    /** How many entries of the log the machine has not been given yet. */
+    long unappliedEntries();
+
     /** How far this replica has come, and what it waits for. */
     ReplicaStatus status();
 

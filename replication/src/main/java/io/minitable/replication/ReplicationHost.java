@@ -4,10 +4,12 @@ import io.minitable.protocol.GroupMembers;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.group.Host;
 import io.minitable.rpc.Environment;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * The replicas of one role on one node. Replicas come by {@link #create}, by a split, or by
@@ -81,6 +83,12 @@ public interface ReplicationHost<R> {
 
     /** The listener runs whenever a {@link ReplicatedGroup#closedTime} may have risen. It must be quick. */
     void onClosing(Runnable listener);
+
+    /** The mean time of the log's syncs since the last call, with any that is under way. */
+    Duration takeSyncTime();
+
+    /** The replicas that are not {@link ReplicaStatus#caughtUp}. */
+    LongStream laggingGroupIds();
 
     /** Whether the disk is so full that users' writes should be refused. */
     boolean isDiskFull();

@@ -41,6 +41,8 @@ final class KeptPromises {
     }
 
     private static Optional<ReplicatedGroup<Long>> inTermOf(Packets.Raft<Message.Ack> message, TestNode node) {
-        return node.host.group(message.groupId()).filter(group -> group.term() == message.message().term());
+        return node.host
+                .group(message.groupId())
+                .filter(group -> group.term() == message.message().term());
     }
 }

@@ -214,10 +214,7 @@ class OneLostDiskTest {
         world.network().hold(Packets.sentTo(third));
         world.await(first.group(GROUP).propose(ByteString.copyFromUtf8("split " + CHILD)));
         groups.write(CHILD, 1);
-        world.network()
-                .release(Packets.about(CHILD)
-                        .and(Packets.about(GROUP)
-                                .negate()));
+        world.network().release(Packets.about(CHILD).and(Packets.about(GROUP).negate()));
         world.runFor(Duration.ofMillis(300));
         assertThat(third.group(CHILD).status().lastIndex()).isZero();
         world.network().release(Packets.about(GROUP));

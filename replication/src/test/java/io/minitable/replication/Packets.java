@@ -55,7 +55,8 @@ final class Packets {
     }
 
     static Predicate<Packet> appending(Predicate<GroupEntry> rule) {
-        return carrying(Message.Append.class, append -> append.entries().stream().anyMatch(rule));
+        return carrying(
+                Message.Append.class, append -> append.entries().stream().anyMatch(rule));
     }
 
     static Predicate<Packet> acknowledging(long index) {

@@ -35,7 +35,9 @@ public record Patch(String className, String right, String wrong) {
         Path patched = Files.writeString(
                 folder.resolve(source.getFileName()), place.replaceFirst(Matcher.quoteReplacement(wrong)));
         String classPath = System.getProperty("java.class.path");
-        String[] arguments = {"-proc:none", "-implicit:none", "-cp", classPath, "-d", folder.toString(), patched.toString()};
+        String[] arguments = {
+            "-proc:none", "-implicit:none", "-cp", classPath, "-d", folder.toString(), patched.toString()
+        };
         if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
             throw new IllegalArgumentException(source + " does not compile with: " + wrong);
         }

@@ -75,8 +75,8 @@ public final class TabletRole implements Role {
         clock = cluster.clock();
         keeper = new StoreKeeper(environment, store, settings);
         replicas = new Replicas(environment, cluster.clock(), keeper, settings);
-        ticker = new Ticker(environment.loop(), cluster, replicas, settings.tick());
         host = ReplicationHost.start(environment, "tablet", log, replicas);
+        ticker = new Ticker(environment.loop(), cluster, replicas, host, settings.tick());
         abandonments = new Abandonments(environment, replicas, keeper, host, aside);
         recollections = new Recollections(environment, cluster, replicas, keeper, abandonments);
         recollections.start();
@@ -154,8 +154,7 @@ public final class TabletRole implements Role {
     }
 
     private void checkHealth() {
-        healthy = !stopping
-                && host.groups().stream().allMatch(group -> group.status().caughtUp() || isOutOfService(group.id()));
+        healthy = !stopping && host.laggingGroupIds().allMatch(this::isOutOfService);
         warmUp.note(healthy);
     }
 

@@ -281,8 +281,8 @@ final class VirtualServers {
     }
 
     void awaitSameRows(long key, Server server) {
-        long last = led(key).last();
-        until(() -> server.holds(key, tablet -> tablet.last() >= last));
+        long last = led(key).lastEntry();
+        until(() -> server.holds(key, tablet -> tablet.lastEntry() >= last));
         assertThat(server.rowsAround(key)).isEqualTo(leader(key).rowsAround(key));
     }
 

@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The controllers' witness of one table. It also knows which tablet each lineage came from, because one that was given up
  * always forks from its successor. The force has warned of that, so it is a loss only if a write is known to be missing.
  */
 final class TableWitness {
+    private static final int MAX_NOTES = 4;
     private static final Source UNKNOWN = Source.getDefaultInstance();
 
     private final Witness witness;
@@ -52,7 +54,10 @@ final class TableWitness {
                         source -> abandonedIds.contains(source.getTabletId())
                                 ? source.getLastWrite() > fork.getFrom()
                                 : source.getLastWrite() != 0 || source.getRecalled()))
+                .map(this::withNotes)
                 .toList();
+        forks.forEach(fork -> update(
+                Messages.range(fork.getKeys()), source -> source.toBuilder().clearNotes()));
         update(
                 keys,
                 source -> moveTo(source, tablet.getTabletId(), abandonedIds)
@@ -86,7 +91,22 @@ final class TableWitness {
                 source -> (recollection.getTabletId() == 0
                                 ? source.toBuilder()
                                 : moveTo(source, recollection.getTabletId(), abandonedIds))
-                        .setRecalled(source.getRecalled() || recollection.getStarted()));
+                        .setRecalled(source.getRecalled() || recollection.getStarted())
+                        .clearNotes()
+                        .addAllNotes(Stream.concat(Stream.of(recollection.getNote()), source.getNotesList().stream())
+                                .distinct()
+                                .limit(MAX_NOTES)
+                                .toList()));
+    }
+
+    /** A replica may speak before the leader does, and is named all the same. */
+    private LostWrites withNotes(LostWrites fork) {
+        return fork.toBuilder()
+                .addAllNotes(sources.overlapping(Messages.range(fork.getKeys())).stream()
+                        .flatMap(part -> part.value().getNotesList().stream())
+                        .distinct()
+                        .toList())
+                .build();
     }
 
     private static Source.Builder moveTo(Source source, long tabletId, List<Long> abandonedIds) {

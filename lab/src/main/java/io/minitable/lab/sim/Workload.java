@@ -79,6 +79,11 @@ public final class Workload {
         act(++runs, meanInterval.toNanos());
     }
 
+    /** Begins a write to every key. */
+    public void putEveryKey(Catalog.Table table) {
+        keys().forEach(key -> clients.getFirst().writers().put(table, key));
+    }
+
     public void stop() {
         runs++;
     }
@@ -91,10 +96,9 @@ public final class Workload {
         stop();
         awaitIdle();
         for (Catalog.Table table : cluster.catalog().tables()) {
-            Writers writers = clients.getFirst().writers();
             readAll(table);
             long acknowledged = history.acknowledgedWrites();
-            keys().forEach(key -> writers.put(table, key));
+            putEveryKey(table);
             awaitIdle();
             if (history.acknowledgedWrites() != acknowledged + KEYS) {
                 throw new AssertionError("the healed cluster refused writes to " + table.name());

@@ -68,8 +68,12 @@ final class WorstInstants {
         fourVotersProposed = false;
         world.network().hold(packet -> {
             fourVotersProposed |= packet.message() instanceof GroupBatch batch
-                    && FlatMessages.anyMatch(batch.getRaft(), (_, message) -> message instanceof Message.Append append
-                            && append.entries().stream().anyMatch(entry -> entry.getMembers().getVotersCount() == 4));
+                    && FlatMessages.anyMatch(
+                            batch.getRaft(),
+                            (_, message) -> message instanceof Message.Append append
+                                    && append.entries().stream()
+                                            .anyMatch(
+                                                    entry -> entry.getMembers().getVotersCount() == 4));
             return false;
         });
         var _ = world.runUntil(() -> fourVotersProposed, PATIENCE);

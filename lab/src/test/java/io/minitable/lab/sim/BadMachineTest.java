@@ -40,6 +40,8 @@ class BadMachineTest {
     @Test
     void aSlowDiskHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
         bad.process().setMaxWorkTime(Duration.ofMillis(400));
+        // The followers close an idle tablet's time, so only a write waits for the leader's disk.
+        cluster.catalog().tables().forEach(workload::putEveryKey);
 
         assertHarmEnds();
     }

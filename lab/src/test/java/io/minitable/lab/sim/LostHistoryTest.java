@@ -100,6 +100,8 @@ class LostHistoryTest {
     @Test
     void aLateMessageOfTheLostHistoryDoesNotBringItBack() {
         backUp();
+        // The other tablet loses a write too.
+        var _ = scene.put(1);
         writeWhatWillBeLost();
         scene.network.hold(packet -> !packet.isAnswer() && packet.message() instanceof Delivery);
         scene.runSeconds(2);

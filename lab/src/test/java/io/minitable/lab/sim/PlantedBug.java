@@ -23,6 +23,13 @@ enum PlantedBug {
     SHIPPING_FROM_A_TRUNCATED_LOG(
             "tablet.state.Capture", "Math.max(step.getSince(), tablet.getLogFrom())", "step.getSince()"),
     A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY("tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
+    A_LEADER_IGNORING_ITS_FLOOR("tablet.replica.Proposer", ".setFloor(floor)", ""),
+    CLOSING_PAST_AN_ENTRY_IN_FLIGHT(
+            "tablet.replica.Proposer", "Math.min(reached, floorsInFlight.getFirst())", "reached"),
+    A_FEED_RESTING_THROUGH_AN_ENTRY(
+            "tablet.forward.IdleFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
+    CLOSED_TIME_PASSING_FOR_ENTRIES(
+            Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MISSING_FSYNC("replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
             "replication.group.CatchUp",

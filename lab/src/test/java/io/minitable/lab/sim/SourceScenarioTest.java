@@ -10,9 +10,9 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.replication.exchange.FlatMessages;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.rpc.methods.TabletMethods;
-import io.minitable.replication.exchange.FlatMessages;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +85,8 @@ class SourceScenarioTest {
         world.network()
                 .hold(packet -> packet.to().equals(lagging.name())
                         && packet.message() instanceof GroupBatch batch
-                        && (batch.getMessagesList().stream().anyMatch(message -> message.getGroupId() == parentId) || FlatMessages.anyMatch(batch.getRaft(), (groupId, _) -> groupId == parentId)));
+                        && (batch.getMessagesList().stream().anyMatch(message -> message.getGroupId() == parentId)
+                                || FlatMessages.anyMatch(batch.getRaft(), (groupId, _) -> groupId == parentId)));
         world.await(cluster.control().splitTablet("docs", Key.of(20L)));
         cluster.await(
                 "a refusal",

@@ -53,7 +53,8 @@ public final class Contacts {
     public Session hear(NodeRef sender, GroupBeat beat) {
         Session session = sessions.get(sender.getId());
         if (session == null || session.generation != beat.getGeneration()) {
-            if (session != null && Long.compareUnsigned(session.generation - beat.getGeneration(), LATE_GENERATIONS) < 0) {
+            if (session != null
+                    && Long.compareUnsigned(session.generation - beat.getGeneration(), LATE_GENERATIONS) < 0) {
                 return overhear(sender, beat);
             }
             if (session != null) {

@@ -28,9 +28,9 @@ final class Follower implements Role {
         this.patienceTicks = patienceTicks;
     }
 
-    @Nullable
-    Session leader() {
-        return leader;
+    /** 0 until the leader has been heard. */
+    long leaderId() {
+        return leader == null ? 0 : leader.node().getId();
     }
 
     long heardTick() {
@@ -41,8 +41,8 @@ final class Follower implements Role {
         return heardTick() + patienceTicks;
     }
 
-    boolean owesAnswer() {
-        return owesAck || mismatchIndex != 0;
+    boolean isQuiet(Contacts contacts) {
+        return leader != null && contacts.isLive(leader) && !owesAck && mismatchIndex == 0;
     }
 
     void receive(Session from, Message.Append append, long nowTick) {

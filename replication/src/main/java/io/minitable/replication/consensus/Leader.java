@@ -30,6 +30,7 @@ public final class Leader implements Role {
     private long transferTick;
     private boolean takeOverDue;
     private boolean asking;
+    private boolean askingAll;
 
     Leader(Contacts contacts, RaftLog log) {
         this.contacts = contacts;
@@ -66,6 +67,12 @@ public final class Leader implements Role {
     public long beginRound() {
         asking = true;
         return contacts.nextRound();
+    }
+
+    /** Asks every voter. A round at first asks only as many as it needs, and one of those may be gone. */
+    public void repeatRound() {
+        asking = true;
+        askingAll = true;
     }
 
     /** 0 until an entry of this term is committed. */
@@ -153,7 +160,8 @@ public final class Leader implements Role {
 
     void receive(Session from, Message.Ack ack) {
         Progress follower = find(from.node().getId());
-        if (follower == null) {
+        // Only a leader of another history with the same term can have sent what this one lacks.
+        if (follower == null || ack.index() > log.lastIndex()) {
             return;
         }
         if (follower.session == null || !from.ended) {
@@ -163,7 +171,6 @@ public final class Leader implements Role {
         follower.appliedIndex = ack.appliedIndex();
         follower.leaderGeneration = ack.leaderGeneration();
         if (ack.matched()) {
-            checkState(ack.index() <= log.lastIndex(), "a follower has acknowledged what its leader lacks");
             follower.matched(ack.index(), ticker.now());
             commit();
         } else {
@@ -204,7 +211,8 @@ public final class Leader implements Role {
     /** Whether beats say all that there is to say. A member that has long been gone is tried again when it is heard. */
     boolean isQuiet() {
         for (Progress follower : followers) {
-            boolean gone = ticker.since(follower.heardTick()) > QUORUM_TICKS && !contacts.isHeard(follower.node.getId());
+            boolean gone =
+                    ticker.since(follower.heardTick()) > QUORUM_TICKS && !contacts.isHeard(follower.node.getId());
             if (!gone && !isSettled(follower)) {
                 return false;
             }
@@ -222,7 +230,7 @@ public final class Leader implements Role {
             followMembers();
         }
         for (Progress follower : followers) {
-            if (asking && follower.voter) {
+            if (asking && follower.voter && (askingAll || isAmongPromptest(follower))) {
                 follower.due |= !follower.unanswered && (follower.session == null || follower.session.ended);
                 output.ask(follower.node);
             }
@@ -231,10 +239,23 @@ public final class Leader implements Role {
             }
         }
         asking = false;
+        askingAll = false;
         if (takeOverDue && successor != null && successor() != null && successor.matchedIndex == log.lastIndex()) {
             output.send(successor.node, new Message.TakeOver(log.term(), log.lastIndex()));
             takeOverDue = false;
         }
+    }
+
+    /** Whether it is among the fewest voters that make a majority with the leader, taking those that echoed last. */
+    private boolean isAmongPromptest(Progress follower) {
+        int ahead = 0;
+        for (Progress other : followers) {
+            boolean isAhead = other.echo() != follower.echo()
+                    ? other.echo() > follower.echo()
+                    : other.node.getId() < follower.node.getId();
+            ahead += isAhead && other.voter && other.session != null && contacts.isLive(other.session) ? 1 : 0;
+        }
+        return ahead < voterCount / 2;
     }
 
     /** A follower that does not answer gets no more entries, so a dead one costs no reads. */

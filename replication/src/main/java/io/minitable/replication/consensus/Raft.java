@@ -51,9 +51,8 @@ public final class Raft {
     public long leaderId() {
         return switch (role) {
             case Leader _ -> contacts.selfId;
-            case Follower follower when follower.leader() instanceof Session leader ->
-                leader.node().getId();
-            case Follower _, Candidate _ -> 0;
+            case Follower follower -> follower.leaderId();
+            case Candidate _ -> 0;
         };
     }
 
@@ -109,10 +108,7 @@ public final class Raft {
         return outgoing.isEmpty()
                 && switch (role) {
                     case Leader leader -> leader.isQuiet();
-                    case Follower follower ->
-                        follower.leader() instanceof Session leader
-                                && contacts.isLive(leader)
-                                && !follower.owesAnswer();
+                    case Follower follower -> follower.isQuiet(contacts);
                     case Candidate _ -> false;
                 };
     }
@@ -150,17 +146,18 @@ public final class Raft {
         if (role instanceof Candidate) {
             resign();
         }
-        if (!(role instanceof Follower follower)) {
-            throw new IllegalStateException("term " + log.term() + " has two leaders");
+        // Two histories can each have a leader of one term.
+        if (role instanceof Follower follower) {
+            follower.receive(from, append, ticker.now());
         }
-        follower.receive(from, append, ticker.now());
     }
 
     private boolean contradictsCommitted(Message.Append append) {
         boolean differs = append.previousIndex() <= log.commitIndex()
                 && !log.matches(append.previousIndex(), append.previousTerm());
         for (int i = 0; i < append.entries().size() && append.previousIndex() + i < log.commitIndex(); i++) {
-            differs |= !log.matches(append.previousIndex() + i + 1, append.entries().get(i).getTerm());
+            differs |= !log.matches(
+                    append.previousIndex() + i + 1, append.entries().get(i).getTerm());
         }
         return differs;
     }

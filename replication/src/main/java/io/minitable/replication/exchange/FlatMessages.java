@@ -44,7 +44,9 @@ public final class FlatMessages {
         switch (message) {
             case Message.Append append -> {
                 buffer.put(APPEND).putLong(append.membersIndex()).putLong(append.previousIndex());
-                buffer.putInt(append.previousTerm()).putLong(append.commitIndex()).put(flag(append.oldest()));
+                buffer.putInt(append.previousTerm())
+                        .putLong(append.commitIndex())
+                        .put(flag(append.oldest()));
                 buffer.putInt(append.entries().size());
                 append.entries().forEach(this::add);
             }
@@ -53,7 +55,10 @@ public final class FlatMessages {
                 buffer.putLong(ack.appliedIndex()).putLong(ack.leaderGeneration());
             }
             case Message.Ballot ballot -> {
-                buffer.put(BALLOT).putLong(ballot.membersIndex()).put(flag(ballot.preVote())).put(flag(ballot.sticky()));
+                buffer.put(BALLOT)
+                        .putLong(ballot.membersIndex())
+                        .put(flag(ballot.preVote()))
+                        .put(flag(ballot.sticky()));
                 buffer.putInt(ballot.lastTerm()).putLong(ballot.lastIndex());
             }
             case Message.Vote vote -> buffer.put(VOTE).put(flag(vote.preVote())).put(flag(vote.granted()));
@@ -64,7 +69,8 @@ public final class FlatMessages {
     private void add(GroupEntry entry) {
         ByteString content = entry.hasMembers() ? entry.getMembers().toByteString() : entry.getCommand();
         reserve(MAX_FIXED_BYTES + content.size());
-        content.copyTo(buffer.putInt(entry.getTerm()).put(flag(entry.hasMembers())).putInt(content.size()));
+        content.copyTo(
+                buffer.putInt(entry.getTerm()).put(flag(entry.hasMembers())).putInt(content.size()));
     }
 
     public static void read(ByteString bytes, Reader reader) {
@@ -102,7 +108,8 @@ public final class FlatMessages {
     private static List<GroupEntry> entries(long previousIndex, ByteBuffer in) {
         GroupEntry[] entries = new GroupEntry[in.getInt()];
         for (int i = 0; i < entries.length; i++) {
-            GroupEntry.Builder entry = GroupEntry.newBuilder().setIndex(previousIndex + 1 + i).setTerm(in.getInt());
+            GroupEntry.Builder entry =
+                    GroupEntry.newBuilder().setIndex(previousIndex + 1 + i).setTerm(in.getInt());
             boolean changesMembers = flag(in);
             ByteString content = ByteString.copyFrom(in, in.getInt());
             entries[i] = (changesMembers ? entry.setMembers(members(content)) : entry.setCommand(content)).build();

@@ -63,12 +63,18 @@ public final class GroupOutput implements Output, Outbox.Speaker {
         } else {
             retention.claim(log.groupId(), target.getId(), previousIndex);
             var leader = raft.leader();
-            log.read(previousIndex + 1, throughIndex, Long.MAX_VALUE, entries -> outbox.callOn(() -> {
-                // The beat beside an append says that its sender still leads.
-                if (!stopped && Objects.equals(raft.leader(), leader) && Members.isMember(log.effectiveMembers(), target.getId())) {
-                    send(target, empty.with(entries));
-                }
-            }));
+            log.read(
+                    previousIndex + 1,
+                    throughIndex,
+                    Long.MAX_VALUE,
+                    entries -> outbox.callOn(() -> {
+                        // The beat beside an append says that its sender still leads.
+                        if (!stopped
+                                && Objects.equals(raft.leader(), leader)
+                                && Members.isMember(log.effectiveMembers(), target.getId())) {
+                            send(target, empty.with(entries));
+                        }
+                    }));
         }
     }
 

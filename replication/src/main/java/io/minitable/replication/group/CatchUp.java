@@ -7,9 +7,9 @@ import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.consensus.Members;
-import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Ticker;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogEnd;
 import io.minitable.rpc.Futures;
@@ -167,7 +167,7 @@ final class CatchUp<R> {
 
     /** Whether a replica that has a leader needs no ticks for this. */
     boolean isQuiet() {
-        return !needsSnapshot();
+        return !needsSnapshot() && leaderCommitIndex <= log.commitIndex();
     }
 
     void inquireSoon() {
@@ -281,7 +281,8 @@ final class CatchUp<R> {
 
             replica.rejoin();
         } else if (needsSnapshot()) {
-            long neededIndex = Math.max(1, Math.max(missingIndex, log.baseIndex()));
+            // A blank replica can use any snapshot, and only a node that is gone may have had the one that was offered.
+            long neededIndex = log.isBlank() ? 1 : Math.max(missingIndex, log.baseIndex());
             fresh().filter(peer -> peer.snapshotIndex() >= neededIndex)
                     .max(Comparator.comparingLong(Peer::snapshotIndex))
                     .ifPresent(this::fetchSnapshot);

@@ -19,11 +19,11 @@ import io.minitable.replication.consensus.Contacts;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Session;
+import io.minitable.replication.consensus.Ticker;
+import io.minitable.replication.disk.Disk;
 import io.minitable.replication.exchange.Outbox;
 import io.minitable.replication.exchange.Retention;
 import io.minitable.replication.exchange.Surroundings;
-import io.minitable.replication.consensus.Ticker;
-import io.minitable.replication.disk.Disk;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogRecovery;
 import io.minitable.rpc.Environment;
@@ -40,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -269,6 +270,16 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+    public Duration takeSyncTime() {
+        return surroundings.sharedLog().takeSyncTime();
+    }
+
+    @Override
+    public LongStream laggingGroupIds() {
+        return ticks.lagging().mapToLong(Replica::id);
+    }
+
+    @Override
     public boolean isDiskFull() {
         return surroundings.sharedLog().isDiskFull();
     }
@@ -452,7 +463,8 @@ public final class Host<R> implements ReplicationHost<R> {
     private boolean isInvitation(long groupId, Message message) {
         GroupLog log = logs.get(groupId);
         return !leaving.containsKey(groupId)
-                && message.membersIndex() > (log == null ? 0 : log.committedMembers().getIndex());
+                && message.membersIndex()
+                        > (log == null ? 0 : log.committedMembers().getIndex());
     }
 
     /** Its reports count for nothing, so it has to fetch what it lost. */

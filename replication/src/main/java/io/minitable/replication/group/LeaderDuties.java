@@ -80,8 +80,7 @@ final class LeaderDuties<R> {
 
     /** Whether it needs ticks, even if Raft does not. */
     boolean isBusy() {
-        return !barriers.isEmpty()
-                || (reconfiguration != null && reconfiguration.isUnderWay());
+        return !barriers.isEmpty() || (reconfiguration != null && reconfiguration.isUnderWay());
     }
 
     private void releaseReads() {
@@ -118,9 +117,7 @@ final class LeaderDuties<R> {
     void onProgress() {
         commitIndex = log.commitIndex();
         releaseReads();
-        if (reconfiguration != null
-                && reconfiguration.isUnderWay()
-                && applier.appliedIndex() >= leader.firstIndex()) {
+        if (reconfiguration != null && reconfiguration.isUnderWay() && applier.appliedIndex() >= leader.firstIndex()) {
             reconfiguration.step().ifPresent(this::changeMembers);
         }
     }
@@ -138,8 +135,7 @@ final class LeaderDuties<R> {
             reconfiguration.tick();
         }
         if (!barriers.isEmpty()) {
-            // The question or its answer may have been lost.
-            var _ = leader.beginRound();
+            leader.repeatRound();
         }
     }
 

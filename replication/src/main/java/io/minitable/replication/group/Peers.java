@@ -5,10 +5,10 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Ticket;
 import io.minitable.replication.arbiter.Arbiters;
 import io.minitable.replication.consensus.Members;
+import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.exchange.Outbox;
 import io.minitable.replication.exchange.Rounds;
 import io.minitable.replication.exchange.Surroundings;
-import io.minitable.replication.consensus.Ticker;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -92,7 +92,8 @@ final class Peers {
         if (finding == Rounds.Finding.REWOUND) {
             onRewound.accept(batch.getSender().getName());
         }
-        if (finding != Rounds.Finding.IN_STEP && (batch.getMessagesCount() > 0 || !batch.getRaft().isEmpty())) {
+        if (finding != Rounds.Finding.IN_STEP
+                && (batch.getMessagesCount() > 0 || !batch.getRaft().isEmpty())) {
             outbox.introduce(batch.getSender());
         }
         if (isFenced(senderId)) {

@@ -39,7 +39,8 @@ final class Reconfiguration {
     private boolean reached;
     private long nextInquiryTick;
 
-    Reconfiguration(Surroundings surroundings, GroupLog log, Leader leader, Consumer<NodeRef> transfer, List<NodeRef> wanted) {
+    Reconfiguration(
+            Surroundings surroundings, GroupLog log, Leader leader, Consumer<NodeRef> transfer, List<NodeRef> wanted) {
         this.surroundings = surroundings;
         this.log = log;
         this.leader = leader;

@@ -12,9 +12,9 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.StateMachine;
+import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Session;
-import io.minitable.replication.consensus.Members;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.rpc.Futures;
@@ -88,6 +88,11 @@ final class Replica<R> implements ReplicatedGroup<R> {
     @Override
     public GroupMembers membersAt(long index) {
         return log.membersAt(index);
+    }
+
+    @Override
+    public long unappliedEntries() {
+        return log.lastIndex() - appliedIndex();
     }
 
     @Override
@@ -352,7 +357,10 @@ final class Replica<R> implements ReplicatedGroup<R> {
             host.forget(this);
         }
         awake = false;
-        if (!stages.isQuiet() || !catchUp.isQuiet() || appliedIndex() < log.commitIndex()) {
+        if (!stages.isQuiet()
+                || !catchUp.isQuiet()
+                || surroundings.sharedLog().hasNoRoom()
+                || appliedIndex() < log.commitIndex()) {
             wake();
         }
     }
@@ -426,7 +434,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
         return log.isBlank() && !log.isTombstone() && !log.damage().exists();
     }
 
-    private boolean isStopped() {
+    boolean isStopped() {
         return stages.current() instanceof Stage.Stopped;
     }
 

@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.NodeRef;
-import io.minitable.replication.consensus.Raft;
 import io.minitable.replication.consensus.Leader;
-import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.consensus.Message;
+import io.minitable.replication.consensus.Raft;
 import io.minitable.replication.consensus.Session;
 import io.minitable.replication.exchange.GroupOutput;
+import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.rpc.NotLeaderException;
 import java.util.Objects;
@@ -93,9 +93,12 @@ final class Stages<R> {
                 && !Objects.equals(raft.leader(), duties.leader())) {
             become(new Stage.Following<>(raft, output));
         }
-        if (stage instanceof Stage.Following<R>(Raft raft, GroupOutput output)
-                && raft.leader() instanceof Leader leader) {
-            become(new Stage.Leading<>(raft, output, new LeaderDuties<>(host, log, applier, leader, this::sendSoon)));
+        if (stage instanceof Stage.Following<R>(Raft raft, GroupOutput output)) {
+            Leader leader = raft.leader();
+            if (leader != null) {
+                become(new Stage.Leading<>(
+                        raft, output, new LeaderDuties<>(host, log, applier, leader, this::sendSoon)));
+            }
         }
     }
 
@@ -131,7 +134,8 @@ final class Stages<R> {
     boolean isQuiet() {
         return stage instanceof Stage.Joined<R> joined
                 && joined.raft().isQuiet()
-                && !(stage instanceof Stage.Leading<R> leading && leading.duties().isBusy());
+                && !(stage instanceof Stage.Leading<R> leading
+                        && leading.duties().isBusy());
     }
 
     Optional<LeaderDuties<R>> duties() {

@@ -5,6 +5,7 @@ import io.minitable.replication.exchange.Surroundings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Gives ticks to the replicas that have something to do. The others sleep until they get work, or the contacts change. */
 final class Ticks {
@@ -35,7 +36,16 @@ final class Ticks {
     }
 
     boolean anyRecovering() {
-        return !awake.stream().allMatch(Replica::hasJoined);
+        return running().anyMatch(replica -> !replica.hasJoined());
+    }
+
+    /** A replica that sleeps has a leader, and has applied all that it knows of. */
+    Stream<Replica<?>> lagging() {
+        return running().filter(replica -> !replica.status().caughtUp());
+    }
+
+    private Stream<Replica<?>> running() {
+        return awake.stream().filter(replica -> !replica.isStopped());
     }
 
     /** Once a generation has ended, time stands still for idle groups until they have spoken. Once a tick, they do so at once. */

@@ -54,7 +54,11 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
         segments.deleteSpares();
         segments.keep(last, endOffset);
         long endPosition = Segments.position(last, endOffset);
-        shared.resume(first, endPosition, replays.syncedPosition() <= endPosition ? replays.bookmarkedRun() : 0, replays.floor);
+        shared.resume(
+                first,
+                endPosition,
+                replays.syncedPosition() <= endPosition ? replays.bookmarkedRun() : 0,
+                replays.floor);
         NavigableMap<Long, GroupLog> logs = new TreeMap<>();
         replays.byGroup.forEach((groupId, replay) -> {
             replay.pass(replays.holes);

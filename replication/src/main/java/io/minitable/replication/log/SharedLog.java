@@ -60,6 +60,8 @@ public final class SharedLog {
     private long cachedBytes;
     private long freeBytes = Long.MAX_VALUE;
     private long writingSinceNanos;
+    private long recentSyncNanos;
+    private long recentSyncs;
 
     SharedLog(Environment environment, String name, LogLimits limits, Segments segments) {
         this.environment = environment;
@@ -122,7 +124,8 @@ public final class SharedLog {
         if (time > floor) {
             floor = time;
             if (!isBacklogged()) {
-                lastEntryPosition = append(GroupLogRecord.newBuilder().setGroupId(NO_GROUP)).position();
+                lastEntryPosition =
+                        append(GroupLogRecord.newBuilder().setGroupId(NO_GROUP)).position();
             }
         }
     }
@@ -165,6 +168,15 @@ public final class SharedLog {
     /** Whether one write has been under way for so long that the disk seems to hang. */
     public boolean isStalled() {
         return writing && environment.loop().nanoTime() - writingSinceNanos > STALL.toNanos();
+    }
+
+    /** The mean time of the syncs since the last call, with any that is under way. */
+    public Duration takeSyncTime() {
+        long openNanos = writing ? environment.loop().nanoTime() - writingSinceNanos : 0;
+        Duration mean = Duration.ofNanos((recentSyncNanos + openNanos) / Math.max(1, recentSyncs));
+        recentSyncNanos = 0;
+        recentSyncs = 0;
+        return mean;
     }
 
     /** Looks again at the free space and the bookmark, in the background. */
@@ -300,6 +312,8 @@ public final class SharedLog {
                 })
                 .thenRun(() -> {
                     long nanos = environment.loop().nanoTime() - writingSinceNanos;
+                    recentSyncNanos += nanos;
+                    recentSyncs++;
                     syncTimer.record(nanos, TimeUnit.NANOSECONDS);
                     if (nanos > NOTABLY_SLOW.toNanos()) {
                         LOGGER.warn(

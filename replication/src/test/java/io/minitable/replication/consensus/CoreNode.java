@@ -49,7 +49,10 @@ final class CoreNode {
 
     boolean mayChangeMembers() {
         return raft.leader() != null
-                && log.commitIndex() >= Math.max(raft.leader().firstIndex(), log.effectiveMembers().getIndex());
+                && log.commitIndex()
+                        >= Math.max(
+                                raft.leader().firstIndex(),
+                                log.effectiveMembers().getIndex());
     }
 
     void crash() {
@@ -71,7 +74,8 @@ final class CoreNode {
     }
 
     Batch batch(long to, List<Message> messages) {
-        GroupBeat beat = contacts.beat(to).setFloor(floor).setSyncedFloor(syncedFloor).build();
+        GroupBeat beat =
+                contacts.beat(to).setFloor(floor).setSyncedFloor(syncedFloor).build();
         return new Batch(id, to, beat, messages, log.term());
     }
 
@@ -81,7 +85,8 @@ final class CoreNode {
                 new Output() {
                     @Override
                     public void send(NodeRef target, Message message) {
-                        messages.computeIfAbsent(target.getId(), _ -> new ArrayList<>()).add(message);
+                        messages.computeIfAbsent(target.getId(), _ -> new ArrayList<>())
+                                .add(message);
                     }
 
                     @Override
@@ -93,6 +98,8 @@ final class CoreNode {
                     public void ask(NodeRef target) {}
                 },
                 log.commitIndex());
-        return messages.entrySet().stream().map(to -> batch(to.getKey(), to.getValue())).toList();
+        return messages.entrySet().stream()
+                .map(to -> batch(to.getKey(), to.getValue()))
+                .toList();
     }
 }

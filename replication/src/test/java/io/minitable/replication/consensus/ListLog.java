@@ -18,7 +18,11 @@ final class ListLog implements RaftLog {
     private long commitIndex = 1;
 
     ListLog(GroupMembers founders) {
-        entries.add(GroupEntry.newBuilder().setIndex(1).setTerm(1).setMembers(founders).build());
+        entries.add(GroupEntry.newBuilder()
+                .setIndex(1)
+                .setTerm(1)
+                .setMembers(founders)
+                .build());
         sync();
     }
 

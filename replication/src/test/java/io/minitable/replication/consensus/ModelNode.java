@@ -86,7 +86,8 @@ final class ModelNode {
             case null -> "null";
             case Number _, Boolean _, MessageLite _ -> value;
             case Object[] array -> fingerprint(Arrays.asList(array));
-            case Collection<?> items -> items.stream().map(ModelNode::fingerprint).toList();
+            case Collection<?> items ->
+                items.stream().map(ModelNode::fingerprint).toList();
             case Map<?, ?> map -> {
                 Map<Object, Object> copy = new HashMap<>();
                 map.forEach((key, item) -> copy.put(key, fingerprint(item)));
@@ -95,7 +96,8 @@ final class ModelNode {
             default ->
                 Arrays.stream(value.getClass().getDeclaredFields())
                         .filter(field -> !Modifier.isStatic(field.getModifiers()))
-                        .filter(field -> !field.getName().endsWith("Tick") && !field.getName().equals("ticker"))
+                        .filter(field -> !field.getName().endsWith("Tick")
+                                && !field.getName().equals("ticker"))
                         .filter(field -> !field.getName().equals("changed"))
                         .map(field -> fingerprint(read(field, value)))
                         .toList();

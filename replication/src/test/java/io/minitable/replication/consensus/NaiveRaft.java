@@ -54,7 +54,8 @@ final class NaiveRaft {
     }
 
     void append(GroupEntry content) {
-        entries.add(content.toBuilder().setIndex(entries.size() + 1).setTerm(term).build());
+        entries.add(
+                content.toBuilder().setIndex(entries.size() + 1).setTerm(term).build());
         matches.keySet().removeIf(member -> !Members.isMember(members(), member));
     }
 
@@ -65,14 +66,16 @@ final class NaiveRaft {
     void receive(long from, Message message) {
         switch (message) {
             case Message.Append append -> receive(append);
-            case Message.Ack ack when leads && ack.term() == term && Members.isMember(members(), from) -> {
+            case Message.Ack ack
+            when leads && ack.term() == term && Members.isMember(members(), from) -> {
                 wasRefused |= !ack.matched();
                 if (ack.matched()) {
                     matches.merge(from, ack.index(), Math::max);
                     commit();
                 }
             }
-            case Message.Ballot ballot when !ballot.preVote() -> {
+            case Message.Ballot ballot
+            when !ballot.preVote() -> {
                 enter(ballot.term());
                 int lastTerm = entries.getLast().getTerm();
                 boolean complete = ballot.lastTerm() > lastTerm
@@ -88,7 +91,9 @@ final class NaiveRaft {
     private void receive(Message.Append append) {
         enter(append.term());
         int index = (int) append.previousIndex();
-        if (append.term() < term || index > entries.size() || entries.get(index - 1).getTerm() != append.previousTerm()) {
+        if (append.term() < term
+                || index > entries.size()
+                || entries.get(index - 1).getTerm() != append.previousTerm()) {
             return;
         }
         for (GroupEntry entry : append.entries()) {
@@ -96,7 +101,8 @@ final class NaiveRaft {
                 entries = new ArrayList<>(entries.subList(0, index));
             }
             if (index++ == entries.size()) {
-                commitIndex = Math.max(commitIndex, entry.hasMembers() ? members().getIndex() : 0);
+                commitIndex =
+                        Math.max(commitIndex, entry.hasMembers() ? members().getIndex() : 0);
                 entries.add(entry);
             }
         }
@@ -130,7 +136,11 @@ final class NaiveRaft {
     }
 
     private GroupMembers members() {
-        return entries.reversed().stream().filter(GroupEntry::hasMembers).findFirst().orElseThrow().getMembers();
+        return entries.reversed().stream()
+                .filter(GroupEntry::hasMembers)
+                .findFirst()
+                .orElseThrow()
+                .getMembers();
     }
 
     private void enter(int newTerm) {

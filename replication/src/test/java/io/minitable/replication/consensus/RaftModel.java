@@ -2,6 +2,7 @@ package io.minitable.replication.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableMap;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.replication.consensus.ModelNode.Action;
 import io.minitable.replication.consensus.ModelNode.Input;
@@ -36,11 +37,11 @@ public final class RaftModel {
         CHANGES_OF_MEMBERS(true, Map.of(Action.TIME_OUT, 2, Action.REMOVE_A_VOTER, 2));
 
         private final boolean startsWithLeader;
-        private final Map<Action, Integer> events;
+        private final ImmutableMap<Action, Integer> events;
 
         Budget(boolean startsWithLeader, Map<Action, Integer> events) {
             this.startsWithLeader = startsWithLeader;
-            this.events = events;
+            this.events = ImmutableMap.copyOf(events);
         }
     }
 
@@ -95,7 +96,8 @@ public final class RaftModel {
                 if (batch != null) {
                     visit(state, node, Action.DELIVER, batch);
                 }
-                if (from != node && (state.budget.containsKey(Action.READ) || state.budget.containsKey(Action.RAISE_FLOOR))) {
+                if (from != node
+                        && (state.budget.containsKey(Action.READ) || state.budget.containsKey(Action.RAISE_FLOOR))) {
                     visit(state, node, Action.DELIVER, state.nodes.get(from).beat(core.id));
                 }
             }

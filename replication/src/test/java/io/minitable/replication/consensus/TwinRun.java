@@ -62,7 +62,8 @@ public final class TwinRun {
         Session session = core.hear(batch);
         twin(core).hear(batch);
         for (Message message : batch.messages()) {
-            boolean mayBeLoyal = message instanceof Message.Ballot ballot && ballot.sticky() && core.raft.leaderId() != 0;
+            boolean mayBeLoyal =
+                    message instanceof Message.Ballot ballot && ballot.sticky() && core.raft.leaderId() != 0;
             core.raft.receive(session, message);
             if (!mayBeLoyal || core.log.term() != twin(core).term || core.log.votedFor() != twin(core).votedFor) {
                 twin(core).receive(batch.from(), message);
@@ -161,10 +162,13 @@ public final class TwinRun {
         if (leader != null) {
             checkState(
                     leader.closedTime(core.syncedFloor)
-                            <= twin.saidInTime(core.syncedFloor, batch -> batch.beat().getSyncedFloor()),
+                            <= twin.saidInTime(
+                                    core.syncedFloor, batch -> batch.beat().getSyncedFloor()),
                     "a time is closed too early");
             checkState(
-                    leader.confirmedRound() <= twin.saidInTime(Long.MAX_VALUE, batch -> batch.beat().getEcho()),
+                    leader.confirmedRound()
+                            <= twin.saidInTime(
+                                    Long.MAX_VALUE, batch -> batch.beat().getEcho()),
                     "a round is confirmed too early");
         }
     }

@@ -29,16 +29,39 @@ public final class Lineages {
 
     /** With no branches, the lineage is still on the one that every tablet starts on. */
     public static Lineage of(List<Branch> branches, long last) {
+        return of(branches, last, 0);
+    }
+
+    /** A lineage whose last entry lies some time back. */
+    public static Lineage of(List<Branch> branches, long last, long idleMicros) {
         return Lineage.newBuilder()
                 .addAllBranches(branches.isEmpty() ? ORIGIN : branches)
                 .setLast(last)
+                .setIdleMicros(idleMicros)
                 .build();
     }
 
-    /** A tablet's branches once a new one has begun. */
+    /** The same lineage at a later time, with no entry in between. */
+    public static Lineage idleUntil(Lineage lineage, long last) {
+        return lineage.toBuilder()
+                .setLast(last)
+                .setIdleMicros(last - lastEntry(lineage))
+                .build();
+    }
+
+    /** A tablet's branches once a new one has begun, right after an entry. */
     public static List<Branch> branch(List<Branch> branches, long id, long from) {
+        return branch(branches, id, from, 0);
+    }
+
+    /** The same, some time after the last entry. */
+    public static List<Branch> branch(List<Branch> branches, long id, long from, long idleMicros) {
         List<Branch> all = new ArrayList<>(branches.isEmpty() ? ORIGIN : branches);
-        all.add(Branch.newBuilder().setId(id).setFrom(from).build());
+        all.add(Branch.newBuilder()
+                .setId(id)
+                .setFrom(from)
+                .setIdleMicros(idleMicros)
+                .build());
         return latest(all, MAX_BRANCHES);
     }
 
@@ -51,7 +74,7 @@ public final class Lineages {
     public static Lineage abridge(Lineage lineage, int branches) {
         return lineage.getBranchesCount() <= branches
                 ? lineage
-                : of(latest(lineage.getBranchesList(), branches), lineage.getLast());
+                : of(latest(lineage.getBranchesList(), branches), lineage.getLast(), lineage.getIdleMicros());
     }
 
     /** A lineage that goes on from the known one, with the earlier branches that it has left out. */
@@ -62,7 +85,7 @@ public final class Lineages {
         }
         List<Branch> all = new ArrayList<>(known.getBranchesList().subList(0, omitted));
         all.addAll(heard.getBranchesList());
-        return of(all, heard.getLast());
+        return of(all, heard.getLast(), heard.getIdleMicros());
     }
 
     private static List<Branch> latest(List<Branch> branches, int count) {
@@ -87,31 +110,43 @@ public final class Lineages {
         return Relation.FORKED;
     }
 
+    /** Closed time is no proof of the entries before it, since a node's floor goes on rising while a replica lags. */
     private static boolean passesThrough(Lineage way, Lineage point) {
-        return end(way, tip(point)) >= point.getLast();
+        if (!way.getBranchesList().contains(tip(point))) {
+            return false;
+        }
+        Lineage end = end(way, tip(point));
+        return end.getLast() >= point.getLast() && lastEntry(end) >= lastEntry(point);
     }
 
-    /** How far the lineage followed the branch, or the lowest value if it does not list it. */
-    private static long end(Lineage lineage, Branch branch) {
+    /** The times at which the lineage left a branch that it lists. */
+    private static Lineage end(Lineage lineage, Branch branch) {
         int next = lineage.getBranchesList().lastIndexOf(branch) + 1;
-        if (next == 0) {
-            return Long.MIN_VALUE;
+        if (next == lineage.getBranchesCount()) {
+            return lineage;
         }
-        return next == lineage.getBranchesCount()
-                ? lineage.getLast()
-                : lineage.getBranches(next).getFrom();
+        Branch following = lineage.getBranches(next);
+        return of(List.of(branch), following.getFrom(), following.getIdleMicros());
+    }
+
+    static long lastEntry(Lineage lineage) {
+        return lineage.getLast() - lineage.getIdleMicros();
+    }
+
+    private static long entryBefore(Branch branch) {
+        return branch.getFrom() - branch.getIdleMicros();
     }
 
     /** Where two lineages parted. If they list no branch in common, it is the likeliest time. */
     static long fork(Lineage known, Lineage heard) {
         for (Branch branch : known.getBranchesList().reversed()) {
             if (heard.getBranchesList().contains(branch)) {
-                return Math.min(end(known, branch), end(heard, branch));
+                return Math.min(lastEntry(end(known, branch)), lastEntry(end(heard, branch)));
             }
         }
-        long knownFrom = known.getBranches(0).getFrom();
+        long knownFrom = entryBefore(known.getBranches(0));
         return heard.getBranchesList().stream()
-                .mapToLong(Branch::getFrom)
+                .mapToLong(Lineages::entryBefore)
                 .filter(from -> from <= knownFrom)
                 .max()
                 .orElse(knownFrom);

@@ -22,10 +22,13 @@ public final class Witness {
     private final KeyRangeMap<Seen> seen = new KeyRangeMap<>();
 
     private record Seen(
-            List<Branch> branches, long last, @Nullable Branch lostBranch) {
+            List<Branch> branches,
+            long last,
+            long lastEntry,
+            @Nullable Branch lostBranch) {
 
         Lineage lineage() {
-            return Lineages.of(branches, last);
+            return Lineages.of(branches, last, last - lastEntry);
         }
 
         /** A message of the lost history that is still on its way must not bring that history back. */
@@ -146,7 +149,11 @@ public final class Witness {
     }
 
     private Seen abridged(Lineage lineage, @Nullable Branch lostBranch) {
-        return new Seen(Lineages.abridge(lineage, maxBranches).getBranchesList(), lineage.getLast(), lostBranch);
+        return new Seen(
+                Lineages.abridge(lineage, maxBranches).getBranchesList(),
+                lineage.getLast(),
+                Lineages.lastEntry(lineage),
+                lostBranch);
     }
 
     private static LostWrites loss(KeyRange keys, Lineage lost, Lineage present) {
@@ -165,7 +172,11 @@ public final class Witness {
                 && seen.replace(
                         keys,
                         before,
-                        new Seen(before.branches, Math.max(before.last, heard.getLast()), before.lostBranch));
+                        new Seen(
+                                before.branches,
+                                Math.max(before.last, heard.getLast()),
+                                Math.max(before.lastEntry, Lineages.lastEntry(heard)),
+                                before.lostBranch));
     }
 
     public void forget(KeyRange keys) {

@@ -28,6 +28,7 @@ final class Intake {
     private final Environment environment;
     private final Replicas replicas;
     private final SampleMeters meters;
+    private final IdleLists idleLists;
     private final long maxWaitingBytes;
     private final AtomicLong waitingSnapshotBytes = new AtomicLong();
     private final AtomicLong waitingCatchUpBytes = new AtomicLong();
@@ -37,6 +38,7 @@ final class Intake {
         this.environment = environment;
         this.replicas = replicas;
         this.meters = meters;
+        this.idleLists = new IdleLists(environment.loop());
         this.busyUntilNanos = environment.loop().nanoTime();
         this.maxWaitingBytes = environment.settings().bytes("sample.intake_bytes", 32 << 20);
     }
@@ -65,8 +67,17 @@ final class Intake {
                 }
             }
         }
+        reply.setIdleRefused(delivery.hasIdle() && !idleLists.expand(delivery.getIdle(), this::applyWholly));
         replicas.changed();
         return reply.build();
+    }
+
+    private boolean applyWholly(Segment segment) {
+        boolean connects = true;
+        for (BandChanges band : segment.getBandsList()) {
+            connects &= apply(segment, band).isEmpty();
+        }
+        return connects;
     }
 
     private List<Gap.Builder> apply(Segment segment, BandChanges band) {

@@ -21,6 +21,12 @@ public interface LocalTablet {
     /** Every write to {@link #range} at or below this timestamp has been applied here. */
     long last();
 
+    /** The timestamp of the last entry. The time after it, up to {@link #last}, was closed without one. */
+    long lastEntry();
+
+    /** Rises with every entry. */
+    long appliedIndex();
+
     /** The history that has led to {@link #last}. */
     Lineage lineage();
 

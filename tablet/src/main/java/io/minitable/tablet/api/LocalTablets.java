@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tablets of this node. Sealed ones, and replicas that wait for their data, are left out. */
 public interface LocalTablets {
-    /** The tablets that this node leads, in order of id, but for any that has run far ahead of the clock. */
+    /** The tablets that this node leads, in order of id. It is the same list until they or their ranges change. */
     List<LocalTablet> leading();
 
     /** The replica that holds a key, whether or not it leads. */
@@ -26,7 +26,7 @@ public interface LocalTablets {
     TabletView pinnedView(PinRef pin);
 
     /**
-     * Runs {@code listener} on the loop once a tick, as soon as the tablets led here have applied it,
+     * Runs {@code listener} on the loop once a tick, as soon as the tablets led here have reached it,
      * or after a few milliseconds without the slow ones; and once more if any of those then catches up.
      */
     void afterTick(Runnable listener);

@@ -71,6 +71,10 @@ final class DeliveryDraft {
         return entries.isEmpty();
     }
 
+    int segmentCount() {
+        return segments.size();
+    }
+
     /** The size of the changes so far. */
     long bytes() {
         return bytes;

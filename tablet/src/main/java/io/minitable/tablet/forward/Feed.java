@@ -104,6 +104,17 @@ final class Feed {
         return needy.parts().stream().map(Part::range).toList();
     }
 
+    /** The one frontier that the replica has for all the keys on the tablet's present branch, or else {@link #NOTHING}. */
+    long onlyFrontier(Source source) {
+        List<Part<Long>> parts = frontiers.within(source.keys);
+        return parts.size() == 1
+                        && parts.getFirst().range().equals(source.keys)
+                        && parts.getFirst().value() >= source.storedFrom
+                        && Lineages.tip(source.tablet.lineage()).equals(sentBranch)
+                ? parts.getFirst().value()
+                : NOTHING;
+    }
+
     private OptionalLong lowestFrontier(KeyRange keys, long atLeast, long below) {
         long lowest = below;
         for (Part<Long> part : frontiers.overlapping(keys)) {
@@ -136,6 +147,11 @@ final class Feed {
             }
             overtaking.forEach(this::raise);
         }
+    }
+
+    /** Goes on from the frontier that the feed reached while it rested. */
+    void wakeAt(KeyRange keys, long frontier) {
+        frontiers.put(keys, frontier);
     }
 
     void bulkAnswered(Advance sent) {

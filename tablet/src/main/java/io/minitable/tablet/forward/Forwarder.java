@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Each tick, works out from the catalog which feeds this node has, and sets them moving. */
+/** Works out from the catalog which feeds this node has, and sets them moving at each tick. */
 public final class Forwarder {
     private static final int READER_THREADS = 2;
     private static final long MAX_MESSAGE_BYTES = 4 << 20;
@@ -32,6 +32,9 @@ public final class Forwarder {
     private final Backfill backfill;
     private final LagMeter lag;
     private final NavigableMap<Long, Link> links = new TreeMap<>();
+
+    private List<LocalTablet> plannedTablets = List.of();
+    private long plannedVersion;
 
     private record Link(Peer peer, LiveStream live) {}
 
@@ -67,9 +70,8 @@ public final class Forwarder {
     /** The replicas of each shard that this node should feed and of which none answers. They hold the watermark. */
     public List<Long> unreachableServerIds() {
         Map<Long, List<Long>> serverIdsByShard = new TreeMap<>();
-        links.forEach((serverId, link) -> link.peer.feeds().stream()
-                .map(feed -> feed.id().shardId())
-                .distinct()
+        links.forEach((serverId, link) -> link.peer
+                .shardIds()
                 .forEach(shardId -> serverIdsByShard
                         .computeIfAbsent(shardId, _ -> new ArrayList<>())
                         .add(serverId)));
@@ -80,10 +82,29 @@ public final class Forwarder {
                 .toList();
     }
 
+    @SuppressWarnings("ReferenceEquality") // The list is the same until something changes.
     private void tick() {
-        long oldest = Long.MAX_VALUE;
-        for (LocalTablet tablet : context.tablets().leading()) {
-            oldest = Math.min(oldest, tablet.last());
+        List<LocalTablet> leading = context.tablets().leading();
+        if (leading != plannedTablets || cluster.catalog().version() != plannedVersion) {
+            plannedTablets = leading;
+            plannedVersion = cluster.catalog().version();
+            plan();
+        }
+        links.values().forEach(link -> link.live.send());
+        if (!links.isEmpty()) {
+            long oldest = Long.MAX_VALUE;
+            for (LocalTablet tablet : leading) {
+                oldest = Math.min(oldest, tablet.last());
+            }
+            cluster.clock().maxAgeMicros(oldest).ifPresent(lag::record);
+        }
+        // Starting on a tick, not on an answer, lets all the replicas that lack the same rows say so first.
+        backfill.advance();
+    }
+
+    private void plan() {
+        links.values().forEach(link -> link.live.wakeAll());
+        for (LocalTablet tablet : plannedTablets) {
             cluster.catalog()
                     .table(tablet.tableId())
                     .filter(table ->
@@ -91,13 +112,7 @@ public final class Forwarder {
                     .ifPresent(table -> plan(tablet, table.descriptor()));
         }
         links.values().forEach(link -> link.peer.adoptPlan());
-        links.values().removeIf(link -> link.peer.feeds().isEmpty());
-        links.values().forEach(link -> link.live.send());
-        if (!links.isEmpty()) {
-            cluster.clock().maxAgeMicros(oldest).ifPresent(lag::record);
-        }
-        // Starting on a tick, not on an answer, lets all the replicas that lack the same rows say so first.
-        backfill.advance();
+        links.values().removeIf(link -> link.peer.hasNoFeeds());
     }
 
     private void plan(LocalTablet tablet, TableDescriptor table) {

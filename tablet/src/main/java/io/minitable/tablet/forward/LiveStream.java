@@ -1,7 +1,9 @@
 package io.minitable.tablet.forward;
 
 import io.minitable.core.MinitableException;
+import io.minitable.protocol.Delivery;
 import io.minitable.protocol.Gap;
+import io.minitable.protocol.IdleSegments;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.tablet.api.Changes;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Sends one peer the newest segments of all its feeds, in one message a tick, read from memory. */
 final class LiveStream {
@@ -19,6 +22,7 @@ final class LiveStream {
     private final Peer peer;
     private final ForwardContext.Traffic traffic;
     private final Runnable afterAnswer;
+    private final IdleFeeds idle;
     private boolean inFlight;
     private boolean due;
     private boolean unanswered;
@@ -29,6 +33,12 @@ final class LiveStream {
         this.peer = peer;
         this.traffic = context.traffic("live");
         this.afterAnswer = afterAnswer;
+        this.idle = new IdleFeeds(context, peer);
+    }
+
+    /** To be called before the peer's feeds change. */
+    void wakeAll() {
+        idle.wakeAll();
     }
 
     /** Whether the last message got no answer. */
@@ -42,18 +52,26 @@ final class LiveStream {
         if (inFlight) {
             return;
         }
+        Optional<IdleSegments> resting = idle.draft();
         DeliveryDraft draft = draft();
-        if (draft.isEmpty()) {
+        if (draft.isEmpty() && resting.isEmpty()) {
             return;
         }
+        Delivery.Builder delivery = draft.build().toBuilder();
+        resting.ifPresent(delivery::setIdle);
         inFlight = true;
         traffic.sent(draft.bytes());
         context.environment()
                 .rpc()
-                .call(peer.address(), ForwardMethods.DELIVER, draft.build(), TIMEOUT)
+                .call(peer.address(), ForwardMethods.DELIVER, delivery.build(), TIMEOUT)
                 .whenComplete((reply, failure) -> context.environment().loop().execute(() -> {
                     inFlight = false;
                     unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
+                    if (failure == null && !reply.getIdleRefused()) {
+                        resting.ifPresent(idle::taken);
+                    } else {
+                        idle.wakeAll();
+                    }
                     if (failure == null) {
                         draft.answered(reply, this::answered);
                     } else {

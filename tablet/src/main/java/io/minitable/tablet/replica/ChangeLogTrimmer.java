@@ -51,7 +51,7 @@ public final class ChangeLogTrimmer {
         }
         measuring = true;
         List<Long> tableIds = List.copyOf(replicas.tableIds());
-        long newest = replicas.newestTimestamp();
+        long newest = replicas.trimTails();
         worker.call(() -> plan(tableIds, newest)).whenComplete((planned, failure) -> {
             measuring = false;
             keeper.haltUnlessWatched("read", failure);

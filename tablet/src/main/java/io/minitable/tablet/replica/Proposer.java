@@ -1,16 +1,13 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
-import io.minitable.replication.ReplicaStatus;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
-import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
@@ -42,7 +39,7 @@ public final class Proposer {
     private static final int LARGE_BYTES = 64 << 10;
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
-    private static final long BRANCH_AFTER_MICROS = 2 * Micros.PER_SECOND;
+    private static final Duration MAX_WAIT_FOR_CLOCK = Duration.ofMillis(50);
 
     private record Waiting(
             WriteRequest request,
@@ -53,22 +50,27 @@ public final class Proposer {
     private final Loop loop;
     private final RandomGenerator random;
     private final ProposalTurns turns;
-    private final ClusterClock clock;
+    private final NodeTime time;
     private final StoreKeeper keeper;
     private final Replica replica;
     private final ReadAhead readAhead;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+    /** The floor of each entry in flight, oldest first. */
+    private final Deque<Long> floorsInFlight = new ArrayDeque<>();
+
     private long branchId;
-    private long lastProposed;
-    private int entriesInFlight;
+    private int jumpsAtBranch;
+    private int doubtsAtLastEntry;
+
     private boolean drainScheduled;
     private boolean holdingWrites;
 
-    Proposer(Environment environment, ProposalTurns turns, ClusterClock clock, StoreKeeper keeper, Replica replica) {
+    Proposer(Environment environment, ProposalTurns turns, NodeTime time, StoreKeeper keeper, Replica replica) {
         this.loop = environment.loop();
         this.random = environment.random();
         this.turns = turns;
-        this.clock = clock;
+        this.time = time;
         this.keeper = keeper;
         this.replica = replica;
         this.readAhead = new ReadAhead(replica.tablet(), keeper.loader());
@@ -95,7 +97,7 @@ public final class Proposer {
         if (!replica.leading()) {
             return CompletableFuture.failedFuture(replica.notLeader());
         }
-        if (entriesInFlight >= ENTRIES_IN_FLIGHT) {
+        if (floorsInFlight.size() >= ENTRIES_IN_FLIGHT) {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("tablet " + replica.id() + " is slow to commit"));
         }
@@ -120,29 +122,41 @@ public final class Proposer {
     }
 
     private CompletableFuture<List<WriteResult>> propose(TabletCommand.Builder command) {
-        if (command.hasAbsorb()) {
-            // The ways of both halves end where the next branch begins.
-            branchId = 0;
+        Overrun.stamp(command.setFormatVersion(Formats.VERSION), time.read());
+        // In a merge, the ways of both halves end where the next branch begins.
+        if (branchId == 0 || jumpsAtBranch != time.jumps() || command.hasAbsorb()) {
+            branchId = random.nextLong() | 1;
+            jumpsAtBranch = time.jumps();
         }
-        Overrun.stamp(command.setFormatVersion(Formats.VERSION), clock.bounds());
-        command.setBranchId(branchId(command.getProposedTimestamp()));
-        ReplicaStatus status = replica.group().status();
-        Runnable release = readAhead.prepare(command, status.lastIndex() - status.appliedIndex() == entriesInFlight);
-        entriesInFlight++;
-        return replica.group().propose(command.build().toByteString()).whenComplete((_, _) -> {
+        Long floor = time.floor();
+        int doubts = time.doubts();
+        command.setBranchId(branchId).setFloor(floor);
+        Runnable release = readAhead.prepare(command, replica.group().unappliedEntries() == floorsInFlight.size());
+        floorsInFlight.add(floor);
+        return replica.group().propose(command.build().toByteString()).whenComplete((_, failure) -> {
             release.run();
-            entriesInFlight--;
+            floorsInFlight.remove(floor);
+            doubtsAtLastEntry = failure == null ? doubts : doubtsAtLastEntry;
             drainSoon();
         });
     }
 
-    /** A machine that is restored with its memory goes on leading, and only the jump of its clock gives it away. */
-    private long branchId(long timestamp) {
-        if (branchId == 0 || timestamp - lastProposed > BRANCH_AFTER_MICROS) {
-            branchId = random.nextLong() | 1;
+    /**
+     * Whether the tablet's time may move without an entry. It must be on this leader's branch, so that witnesses can tell
+     * histories apart, and in the clock's era, so that the time has an age.
+     */
+    public boolean mayClose(long era) {
+        return doubtsAtLastEntry == time.doubts()
+                && replica.tablet().isOnBranch(branchId)
+                && replica.tablet().era().getId() == era;
+    }
+
+    /** Moves the tablet's time towards one that the clock has reached, as far as its group has closed it. */
+    public void close(long reached, long era) {
+        if (mayClose(era)) {
+            long limit = floorsInFlight.isEmpty() ? reached : Math.min(reached, floorsInFlight.getFirst());
+            replica.tablet().close(Math.min(limit, replica.group().closedTime()));
         }
-        lastProposed = timestamp;
-        return branchId;
     }
 
     private boolean isNextLoaded() {
@@ -165,9 +179,12 @@ public final class Proposer {
             if (!replica.leading() || replica.isFrozen()) {
                 waiting.removeFirst().result().complete(new WriteResult.Elsewhere());
             } else if (!holdingWrites
-                    && entriesInFlight < WRITE_ENTRIES_IN_FLIGHT
+                    && floorsInFlight.size() < WRITE_ENTRIES_IN_FLIGHT
                     && isNextLoaded()
                     && keeper.takesNewWork()) {
+                if (waitsForClock()) {
+                    return;
+                }
                 proposeWrites();
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
                 waiting.removeFirst()
@@ -179,6 +196,16 @@ public final class Proposer {
                 return;
             }
         }
+    }
+
+    private boolean waitsForClock() {
+        Duration lag = time.lag();
+        boolean waits = !lag.isZero()
+                && loop.nanoTime() + lag.toNanos() - waiting.getFirst().sinceNanos() < MAX_WAIT_FOR_CLOCK.toNanos();
+        if (waits) {
+            loop.schedule(lag, this::drainSoon);
+        }
+        return waits;
     }
 
     private void proposeWrites() {

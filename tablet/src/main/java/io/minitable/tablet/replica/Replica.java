@@ -68,7 +68,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         this.clock = clock;
         this.keeper = keeper;
         this.tablet = tablet;
-        this.proposer = new Proposer(environment, turns, clock, keeper, this);
+        this.proposer = new Proposer(environment, turns, replicas.time(), keeper, this);
         this.pinSteps = new PinSteps(environment.loop(), proposer);
     }
 
@@ -119,6 +119,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     /** Ends its service for good. It keeps its rows and its range, and still applies the writes that it is given. */
     void withdraw() {
         withdrawn = true;
+        replicas.changed();
         proposer.drain();
     }
 
@@ -329,6 +330,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     @Override
     public ClockEra era() {
         return tablet.era();
+    }
+
+    @Override
+    public long lastEntry() {
+        return tablet.lastEntry();
     }
 
     @Override

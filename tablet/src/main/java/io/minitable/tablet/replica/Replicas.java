@@ -58,11 +58,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final ProposalTurns turns;
     private final Worker sender;
     private final Pins pins;
+    private final NodeTime time;
     private final TreeMap<Long, Replica> byId = new TreeMap<>();
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
     private final TreeMap<Long, IncomingSnapshot> incoming = new TreeMap<>();
     private final Set<Long> fencedIds = new HashSet<>();
     private BiFunction<Replica, Absorption, CompletableFuture<Void>> roomMaker = (_, _) -> Futures.done();
+    private @Nullable List<Replica> leading;
     private Runnable changeListener = () -> {};
     private Consumer<Replica> retirementListener = _ -> {};
 
@@ -74,6 +76,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.pace = new TransferPace(environment, keeper, settings.transferBytesPerSecond());
         this.turns = new ProposalTurns(environment.loop(), clock, settings.proposalInterval());
         this.sender = environment.newWorker("tablet-snapshot", 1);
+        this.time = new NodeTime(clock);
         this.pins = new Pins(environment);
     }
 
@@ -103,12 +106,17 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     }
 
     void changed() {
+        leading = null;
         changeListener.run();
     }
 
     public @Nullable Replica serving(long tabletId) {
         Replica replica = byId.get(tabletId);
         return replica != null && replica.isServing() ? replica : null;
+    }
+
+    public NodeTime time() {
+        return time;
     }
 
     public Pins pins() {
@@ -125,7 +133,9 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     /** Keeps a tablet that a force has given up from leading here. */
     void fence(long tabletId) {
-        fencedIds.add(tabletId);
+        if (fencedIds.add(tabletId)) {
+            changed();
+        }
     }
 
     boolean isFenced(long tabletId) {
@@ -136,9 +146,12 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return List.copyOf(byId.values());
     }
 
-    /** In order of id. */
+    /** In order of id. It is the same list until a leader, a range or the members change. */
     public List<Replica> leading() {
-        return byId.values().stream().filter(Replica::leading).toList();
+        if (leading == null || (store.isCorrupt() && !leading.isEmpty())) {
+            leading = byId.values().stream().filter(Replica::leading).toList();
+        }
+        return leading;
     }
 
     /** The serving replicas that hold any of the keys, in key order. */
@@ -164,9 +177,15 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return byTableAndStart.keySet();
     }
 
-    /** The highest {@code last} here: a time that the cluster has reached. */
-    long newestTimestamp() {
-        return byId.values().stream().mapToLong(Replica::last).max().orElse(0);
+    /** Lets the replicas give up their old changes in memory, and gives the highest time that the cluster has reached here. */
+    long trimTails() {
+        long floor = time.floor();
+        long newest = floor;
+        for (Replica replica : byId.values()) {
+            replica.tablet().trimTail(floor);
+            newest = Math.max(newest, replica.last());
+        }
+        return newest;
     }
 
     /** Stores a new, empty tablet. */

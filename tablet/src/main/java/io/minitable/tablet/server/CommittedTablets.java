@@ -15,13 +15,28 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the forwarder and the query service the replicas that they may use. */
-public record CommittedTablets(Replicas replicas, Ticker ticker) implements LocalTablets {
+public final class CommittedTablets implements LocalTablets {
+    private final Replicas replicas;
+    private final Ticker ticker;
+    private List<Replica> led = List.of();
+    private List<LocalTablet> leading = List.of();
+
+    public CommittedTablets(Replicas replicas, Ticker ticker) {
+        this.replicas = replicas;
+        this.ticker = ticker;
+    }
+
     @Override
+    @SuppressWarnings("ReferenceEquality") // The same replicas in a new list may have other ranges.
     public List<LocalTablet> leading() {
-        return replicas.leading().stream()
-                .filter(replica -> !replica.isSealed())
-                .<LocalTablet>map(replica -> replica)
-                .toList();
+        if (led != replicas.leading()) {
+            led = replicas.leading();
+            leading = led.stream()
+                    .filter(replica -> !replica.isSealed())
+                    .<LocalTablet>map(replica -> replica)
+                    .toList();
+        }
+        return leading;
     }
 
     @Override

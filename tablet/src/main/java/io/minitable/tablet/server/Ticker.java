@@ -2,10 +2,11 @@ package io.minitable.tablet.server;
 
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.TabletCommand;
-import io.minitable.rpc.Futures;
+import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Tablet;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,20 +22,36 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves the time of every tablet that is led here, so that idle ones do not hold the watermark. Ticks fall on multiples
- * of the interval on the cluster's clock, so all nodes tick together and their messages and fsyncs merge.
+ * of the interval on the cluster's clock, so all nodes raise their floors to the same time, and tell each other
+ * in one message. A tablet takes that time once its group has closed it, and needs an entry only now and then.
  */
 public final class Ticker {
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
     private static final Duration NOTABLY_LATE = Duration.ofMillis(250);
 
-    /** How long the listeners wait for a tablet that is slow to commit its tick. */
+    /** How long the listeners wait for a tablet that is slow to reach a tick. */
     private static final Duration GRACE = Duration.ofMillis(15);
+
+    private static final long LATE_PARTS = 400;
+    private static final int CHORE_TICKS = 200;
 
     private final Loop loop;
     private final Cluster cluster;
     private final Replicas replicas;
+    private final ReplicationHost<?> host;
     private final long intervalMicros;
     private final List<Runnable> listeners = new ArrayList<>();
+
+    /** The tablets that have not reached the last tick. */
+    private final List<Replica> behind = new ArrayList<>();
+
+    private ClusterClock.Bounds bounds = new ClusterClock.Bounds(0, 0, 0);
+    private boolean closeScheduled;
+    private long ticks;
+    private long tickMicros;
+    private long tickNanos;
+    private long checkedCatalogVersion;
+    private List<Replica> checkedReplicas = List.of();
     private Loop.@Nullable Timer announcement;
     private long commitNanos;
     private long commits;
@@ -44,10 +60,13 @@ public final class Ticker {
     /** How slow the node has been over some time. */
     public record Delays(long meanCommitMicros, long worstTimerMicros) {}
 
-    public Ticker(Loop loop, Cluster cluster, Replicas replicas, Duration interval) {
+    public Ticker(Loop loop, Cluster cluster, Replicas replicas, ReplicationHost<?> host, Duration interval) {
         this.loop = loop;
         this.cluster = cluster;
         this.replicas = replicas;
+        this.host = host;
+        replicas.time().follow(host::floor);
+        host.onClosing(this::close);
         this.intervalMicros = Math.max(1000, TimeUnit.MICROSECONDS.convert(interval));
     }
 
@@ -57,9 +76,10 @@ public final class Ticker {
 
     public void start() {
         long untilTick = intervalMicros - cluster.clock().lowerBoundMicros() % intervalMicros;
-        // A clock that was just set back a little must not give the same tick twice.
-        long delayNanos =
-                TimeUnit.MICROSECONDS.toNanos(untilTick < intervalMicros / 4 ? untilTick + intervalMicros : untilTick);
+        // A clock that was just set back a little, or that stands still, must not give the same tick twice.
+        long micros = untilTick < intervalMicros / 4 ? untilTick + intervalMicros : untilTick;
+        // The lower bound runs a little slow, and has to pass the multiple.
+        long delayNanos = TimeUnit.MICROSECONDS.toNanos(micros + micros / LATE_PARTS);
         long dueNanos = loop.nanoTime() + delayNanos;
         loop.schedule(Duration.ofNanos(delayNanos), () -> {
             noteDelay(loop.nanoTime() - dueNanos);
@@ -78,30 +98,82 @@ public final class Ticker {
     }
 
     private void tick() {
-        List<CompletableFuture<Void>> ticks = new ArrayList<>();
+        bounds = replicas.time().read();
+        long pastMicros = bounds.lowerMicros() % intervalMicros;
+        long micros = bounds.lowerMicros() - (pastMicros < intervalMicros / 4 ? pastMicros : 0);
+        boolean chores = ++ticks % CHORE_TICKS == 0;
+        commitNanos += behind.size() * (loop.nanoTime() - tickNanos);
+        commits += behind.size();
+        tickNanos = loop.nanoTime();
+        tickMicros = micros;
+        host.raiseFloor(micros);
+        var _ = replicas.time().floor();
+        boolean checksCapture = isCaptureInDoubt();
+        behind.clear();
         for (Replica replica : replicas.leading()) {
             replica.proposer().drain();
             if (!replica.isSealed() && !replica.isFrozen()) {
-                ticks.add(tick(replica));
+                tick(replica, checksCapture, chores);
             }
         }
         announceSoon();
-        CompletableFuture.allOf(ticks.toArray(new CompletableFuture<?>[0]))
-                .whenComplete((_, _) -> loop.execute(this::announce));
+        close();
+        if (behind.isEmpty()) {
+            announce();
+        }
     }
 
-    private CompletableFuture<Void> tick(Replica replica) {
-        TabletCommand.Builder command = TabletCommand.newBuilder();
-        captureChange(replica.tablet()).ifPresent(command::setCapture);
-        if (!command.hasCapture() && cluster.clock().lowerBoundMicros() <= replica.last()) {
-            return Futures.done();
+    @SuppressWarnings("ReferenceEquality") // The list is the same until something changes.
+    private boolean isCaptureInDoubt() {
+        boolean changed = checkedCatalogVersion != cluster.catalog().version() || checkedReplicas != replicas.leading();
+        checkedCatalogVersion = cluster.catalog().version();
+        checkedReplicas = replicas.leading();
+        return changed;
+    }
+
+    private void tick(Replica replica, boolean checksCapture, boolean chores) {
+        Optional<TabletCommand.Capture> capture = checksCapture ? captureChange(replica.tablet()) : Optional.empty();
+        boolean lags = replica.last() < tickMicros;
+        if (capture.isPresent()
+                || (lags && !replica.proposer().mayClose(bounds.era()))
+                || (chores && replica.tablet().hasExpiredClients(tickMicros))) {
+            TabletCommand.Builder command = TabletCommand.newBuilder();
+            capture.ifPresent(command::setCapture);
+            checkedCatalogVersion = capture.isPresent() ? -1 : checkedCatalogVersion;
+            replica.proposer().command(command).thenRun(this::closeSoon);
         }
-        long startNanos = loop.nanoTime();
-        return replica.proposer().command(command).thenRun(() -> {
-            commitNanos += loop.nanoTime() - startNanos;
-            commits++;
+        if (lags) {
+            behind.add(replica);
+        }
+    }
+
+    /** An entry may be applied long after the message that committed it, if it waited for rows. */
+    private void closeSoon() {
+        if (!closeScheduled) {
+            closeScheduled = true;
+            loop.execute(() -> {
+                closeScheduled = false;
+                close();
+            });
+        }
+    }
+
+    private void close() {
+        var _ = replicas.time().floor();
+        int before = behind.size();
+        if (behind.removeIf(this::reachesTick)) {
+            commitNanos += (before - behind.size()) * (loop.nanoTime() - tickNanos);
+            commits += before - behind.size();
             announceSoon();
-        });
+            if (behind.isEmpty()) {
+                loop.execute(this::announce);
+            }
+        }
+    }
+
+    private boolean reachesTick(Replica replica) {
+        replica.proposer().close(tickMicros, bounds.era());
+        return replica.last() >= tickMicros;
     }
 
     private Optional<TabletCommand.Capture> captureChange(Tablet tablet) {
@@ -138,7 +210,8 @@ public final class Ticker {
     /** The delays since the last call. */
     public Delays takeDelays() {
         Delays delays = new Delays(
-                TimeUnit.NANOSECONDS.toMicros(commitNanos / Math.max(1, commits)),
+                TimeUnit.NANOSECONDS.toMicros(Math.max(
+                        commitNanos / Math.max(1, commits), host.takeSyncTime().toNanos())),
                 TimeUnit.NANOSECONDS.toMicros(worstDelayNanos));
         commitNanos = 0;
         commits = 0;

@@ -29,8 +29,10 @@ public final class FrozenTablet implements TabletView {
     private final StoreSnapshot snapshot;
     private final TabletRecord record;
     private final TabletProgress progress;
+    private final long at;
 
-    FrozenTablet(StoreSnapshot snapshot, TabletRecord record, TabletProgress progress) {
+    FrozenTablet(StoreSnapshot snapshot, TabletRecord record, TabletProgress progress, long at) {
+        this.at = at;
         this.snapshot = snapshot;
         this.record = record;
         this.progress = progress;
@@ -38,7 +40,7 @@ public final class FrozenTablet implements TabletView {
 
     @Override
     public long at() {
-        return progress.getLast();
+        return at;
     }
 
     @Override

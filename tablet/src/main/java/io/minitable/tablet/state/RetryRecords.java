@@ -257,7 +257,7 @@ final class RetryRecords {
 
     /** Forgets the clients that are past a bound, and saves what has changed. */
     void save(Batch batch, long tabletId, long last) {
-        while (!clients.isEmpty() && isPastBounds(clients.firstEntry().getValue(), last)) {
+        while (clients.size() > MAX_CLIENTS || hasExpired(last)) {
             ClientRecord forgotten = clients.pollFirstEntry().getValue();
             horizon = Math.max(horizon, forgotten.getLatestFirstSent() + 1);
             unsaved.add(forgotten.getClientId());
@@ -273,7 +273,7 @@ final class RetryRecords {
         unsaved.clear();
     }
 
-    private boolean isPastBounds(ClientRecord oldest, long last) {
-        return clients.size() > MAX_CLIENTS || oldest.getUsedAt() < last - MAX_IDLE_MICROS;
+    boolean hasExpired(long time) {
+        return !clients.isEmpty() && clients.firstEntry().getValue().getUsedAt() < time - MAX_IDLE_MICROS;
     }
 }

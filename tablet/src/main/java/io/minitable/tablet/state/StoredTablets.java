@@ -55,7 +55,7 @@ public final class StoredTablets {
 
     /** Gives a tablet's rows, time and retry records to a new tablet, in one batch that also ends the old one. */
     public static Tablet succeed(Tablet old, TabletDescriptor successor) {
-        return old.succeededBy(founded(old.record().toBuilder().setLogFrom(old.last()), successor));
+        return old.succeededBy(founded(old.record().toBuilder().setLogFrom(old.lastEntry()), successor));
     }
 
     /** The tablets that survived a restart. What a snapshot left unfinished is erased. */

@@ -5,7 +5,6 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.Branch;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
@@ -42,7 +41,13 @@ public final class Tablet {
     private TabletRecord record;
     private KeyRange range;
     private long appliedIndex;
+
+    /** The time of the last entry, on which all replicas agree. */
     private long last;
+
+    /** No entry will commit at or below this time. Only the leader knows it, and nothing that is stored depends on it. */
+    private long closed;
+
     private long lastWrite;
     private long unchangedSince;
     private ClockEra era;
@@ -129,7 +134,9 @@ public final class Tablet {
         }
         Optional<Absorption> absorbed = absorption(command);
         absorbed.ifPresent(right -> absorb(right, index));
-        boolean branched = enterBranch(command.getBranchId());
+        long idleMicros = Math.max(0, command.getFloor() - last);
+        last += idleMicros;
+        boolean branched = enterBranch(command.getBranchId(), idleMicros);
         RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList());
         EntryWrites writes = new EntryWrites(stored, range, retries, last, record.getWritten(), command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
@@ -208,14 +215,34 @@ public final class Tablet {
         record = record.toBuilder().setSealed(true).setShapeIndex(index).build();
     }
 
+    /** Moves the time without an entry. Every entry that is not applied yet must have a floor as high. */
+    public void close(long time) {
+        closed = record.getFrozen() ? closed : Math.max(closed, time);
+    }
+
+    /** Lets go of the changes that live forwarding no longer needs at this time, as an entry would. */
+    public void trimTail(long time) {
+        tail.trim(time);
+    }
+
+    /** Whether an entry at this time would let it forget a client. */
+    public boolean hasExpiredClients(long time) {
+        return retries.hasExpired(time);
+    }
+
+    public boolean isOnBranch(long branchId) {
+        int count = record.getBranchesCount();
+        return count > 0 && record.getBranches(count - 1).getId() == branchId;
+    }
+
     /** Says whether the entry begins a branch. */
-    private boolean enterBranch(long branchId) {
-        List<Branch> branches = record.getBranchesList();
-        if (branchId == 0 || (!branches.isEmpty() && branches.getLast().getId() == branchId)) {
+    private boolean enterBranch(long branchId, long idleMicros) {
+        if (branchId == 0 || isOnBranch(branchId)) {
             return false;
         }
         record = withLineage(
-                record, MergedLineages.branch(range, lineage(), way -> Lineages.branch(way, branchId, last)));
+                record,
+                MergedLineages.branch(range, lineage(), way -> Lineages.branch(way, branchId, last, idleMicros)));
         return true;
     }
 
@@ -342,12 +369,17 @@ public final class Tablet {
         return appliedIndex;
     }
 
+    /** Every write at or below this time has been applied. */
     public long last() {
+        return Math.max(last, closed);
+    }
+
+    public long lastEntry() {
         return last;
     }
 
     public Lineage lineage() {
-        return lineage(record, last);
+        return Lineages.idleUntil(lineage(record, last), last());
     }
 
     static Lineage lineage(TabletRecord record, long last) {
@@ -398,7 +430,7 @@ public final class Tablet {
     }
 
     public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
-        ChangeCollector collector = Capture.collector(record, last, keys, band, from, maxBytes);
+        ChangeCollector collector = Capture.collector(record, last(), keys, band, from, maxBytes);
         return from >= tail.from() ? tail.read(collector) : ChangeLog.read(store, record, collector);
     }
 
@@ -417,6 +449,6 @@ public final class Tablet {
     }
 
     public FrozenTablet freeze() {
-        return new FrozenTablet(store.snapshot(), record, progress(appliedIndex));
+        return new FrozenTablet(store.snapshot(), record, progress(appliedIndex), last());
     }
 }
