@@ -54,8 +54,6 @@ final class Conversation {
         if (frame.type() == Frame.PARSE || frame.type() == Frame.BIND) {
             var pipeline = new Pipeline(frame, session.connection(), this, prepared, portals);
             if (pipeline.isBatch() && series.run(pipeline::next) > 0) {
-                // The driver can deal with these answers while the next statements commit.
-                output.flush();
                 return;
             }
         }
