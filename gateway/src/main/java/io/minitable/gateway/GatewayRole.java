@@ -42,7 +42,8 @@ public final class GatewayRole implements Role {
                 settings.text("node.listen", "127.0.0.1"), settings.orZero().count("gateway.sql_port", 5432));
         Security security = Security.read(settings, address.getAddress().isLoopbackAddress());
         GatewayMeters meters = new GatewayMeters(environment.meters());
-        MinitableClient client = MinitableClient.on(environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), ClientOptions.DEFAULTS);
+        MinitableClient client = MinitableClient.on(
+                environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), ClientOptions.DEFAULTS);
         cluster.onCatalog(environment.loop(), client::follow);
         Gateways gateways = new Gateways(environment, cluster);
         OpenSessions open = new OpenSessions(environment, gateways);
