@@ -14,14 +14,14 @@ import java.util.concurrent.CompletableFuture;
  * is not just waiting in line. On the loop only.
  */
 final class OpenCall<R extends MessageLite> {
-    private static final int RETURN_SHARE = 10;
+    private static final int LEAST_WAIT_SHARE = 10;
 
     private final Loop loop;
     private final Servers.Server server;
     private final long patienceNanos;
     private final CompletableFuture<R> answer = new CompletableFuture<>();
     private int copies;
-    private boolean asked;
+    
 
     /** The last copy is lost or stuck if the server answers a call from this time. Each copy is given twice as long. */
     private long overtakenByNanos;
@@ -45,10 +45,9 @@ final class OpenCall<R extends MessageLite> {
                     .whenComplete((response, failure) -> Futures.settle(answer, response, failure));
         }
         CompletableFuture<R> outcome = answer.copy();
-        // A caller that comes back to a silent server was sent by a replica that is about to elect another leader.
-        watch(outcome, asked && server.isSilentFor(patienceNanos) ? patienceNanos / RETURN_SHARE : patienceNanos);
-        asked = true;
-        return outcome;
+        // The server's silence counts from any call, or each write in a queue would wait out a stopped server in its turn.
+watch(outcome, Math.max(patienceNanos - server.unansweredNanos(), patienceNanos / LEAST_WAIT_SHARE));
+return outcome;
     }
 
     boolean isAnswered() {

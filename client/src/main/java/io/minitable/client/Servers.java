@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import java.util.OptionalLong;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Environment;
@@ -23,6 +24,9 @@ final class Servers {
         private long lastSentNanos;
         private long lastHeardNanos;
 
+/** When the first call since its last answer was sent, if there is one. */
+private OptionalLong askedNanos = OptionalLong.empty();
+
         /** When the latest of the calls that it has answered was sent. */
         private long servedUpToNanos;
 
@@ -37,10 +41,14 @@ final class Servers {
                 Method<Q, R> method, Q request, Duration timeout) {
             long sentNanos = loop().nanoTime();
             lastSentNanos = sentNanos;
+if (askedNanos.isEmpty()) {
+askedNanos = OptionalLong.of(sentNanos);
+}
             CompletableFuture<R> answer = environment.rpc().call(address, method, request, timeout);
             answer.whenComplete((_, failure) -> {
                 if (failure == null || !(MinitableException.from(failure) instanceof NoAnswerException)) {
                     lastHeardNanos = loop().nanoTime();
+askedNanos = OptionalLong.empty();
                     servedUpToNanos += Math.max(0, sentNanos - servedUpToNanos);
                 }
             });
@@ -52,7 +60,12 @@ final class Servers {
             return servedUpToNanos - sentNanos >= 0;
         }
 
-        boolean isSilentFor(long nanos) {
+        /** For how long it has been asked without answering anything. */
+long unansweredNanos() {
+return askedNanos.isPresent() ? loop().nanoTime() - askedNanos.getAsLong() : 0;
+}
+
+boolean isSilentFor(long nanos) {
             return loop().nanoTime() - lastHeardNanos >= nanos;
         }
 

@@ -1,0 +1,55 @@
+package io.minitable.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Settings;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteResponse;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.methods.RoutingMethods;
+import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.simulation.VirtualProcess;
+import io.minitable.simulation.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StoppedServerTest {
+    private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("url", ColumnType.TEXT)), "url");
+
+    private final World world = new World(1);
+    private final VirtualProcess leader = world.start("leader", Settings.defaults());
+    private final VirtualProcess successor = world.start("successor", Settings.defaults());
+
+    @Test
+    void aWriteDoesNotWaitOutASilenceThatAnotherHasAlreadyWaitedFor() {
+        LocateResponse.Builder routes = LocateResponse.newBuilder();
+        for (KeyRange keys : KeyRange.ALL.splitAt(Key.of("m"))) {
+            routes.addRoutes(TabletRoute.newBuilder().setTableId(1).setTabletId(routes.getRoutesCount() + 1L).setKeys(Messages.of(keys))
+                .addReplicas(leader.self()).addReplicas(successor.self()));
+        }
+        successor.rpc().serve(RoutingMethods.LOCATE, _ -> CompletableFuture.completedFuture(routes.build()));
+        for (VirtualProcess server : List.of(leader, successor)) {
+            server.rpc().serve(TabletMethods.WRITE, _ -> CompletableFuture.completedFuture(WriteResponse.newBuilder().addCommitTimestamps(1).build()));
+        }
+        Table table = MinitableClient.on(world.start("client", Settings.defaults()), List.of("successor"), ClientOptions.DEFAULTS)
+            .table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
+        var _ = world.await(table.delete(table.key("a")));
+
+        leader.pause();
+        var _ = world.await(table.delete(table.key("a")));
+        CompletableFuture<WriteResult> later = table.delete(table.key("z"));
+        world.runFor(Attempts.PATIENCE.dividedBy(2));
+
+        assertThat(later).isCompleted();
+    }
+}
