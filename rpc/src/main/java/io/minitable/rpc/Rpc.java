@@ -31,8 +31,11 @@ public interface Rpc {
     <Q extends MessageLite, R extends MessageLite> void serve(
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);
 
-    /** Names nodes of the cluster through which, and to which, this process may relay calls round a cut link. */
-    default void introduce(Collection<String> addresses) {}
+    /** Names nodes that can relay a call round a cut link to any other. */
+default void useRelays(Collection<String> addresses) {}
+
+/** Lets others relay calls to these addresses through this process, as they may to those that it calls itself. */
+default void relayTo(Collection<String> addresses) {}
 
     /** The addresses that this process reaches only through a relay, each with the relay's. */
     default SortedMap<String, String> detours() {

@@ -35,7 +35,7 @@ public final class ControlGroup {
     private static final Logger LOG = LoggerFactory.getLogger(ControlGroup.class);
     private static final long GROUP_ID = 1;
     private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(100);
-    private static final Duration INTRODUCTION_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RELAY_LIST_INTERVAL = Duration.ofSeconds(1);
     private static final int UPKEEPS_BETWEEN_COMPLAINTS = 100;
     private static final Duration HANDOVER_TIME = Duration.ofMillis(300);
 
@@ -73,7 +73,7 @@ public final class ControlGroup {
                 .filter(group -> forceTokenOf(group).equals(Optional.of(forceToken)))
                 .ifPresent(this::force);
         environment.loop().every(UPKEEP_INTERVAL, this::keepUp);
-        environment.loop().every(INTRODUCTION_INTERVAL, this::introduceNodes);
+        environment.loop().every(RELAY_LIST_INTERVAL, this::offerToRelay);
     }
 
     private Optional<ReplicatedGroup<ControlResult>> replica() {
@@ -115,10 +115,10 @@ public final class ControlGroup {
     }
 
     /** Every controller knows every node, and so can relay calls to it. */
-    private void introduceNodes() {
+    private void offerToRelay() {
         environment
                 .rpc()
-                .introduce(state.nodes().all().stream()
+                .relayTo(state.nodes().all().stream()
                         .map(record -> NodeRegistry.refOf(record).getAddress())
                         .toList());
     }

@@ -41,7 +41,7 @@ class DetoursTest {
 
     @BeforeEach
     void serve() {
-        caller.rpc().introduce(List.of("r1", "r2"));
+        caller.rpc().useRelays(List.of("r1", "r2"));
         target.rpc().receive(NOTE, notes::add);
         target.rpc()
                 .serve(
@@ -135,7 +135,7 @@ class DetoursTest {
     }
 
     private void introduceTarget() {
-        relays.forEach(relay -> relay.rpc().introduce(List.of("target")));
+        relays.forEach(relay -> relay.rpc().relayTo(List.of("target")));
     }
 
     private void keepCalling() {

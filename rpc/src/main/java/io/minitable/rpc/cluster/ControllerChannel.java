@@ -31,7 +31,8 @@ public final class ControllerChannel {
         this.rpc = rpc;
         this.addresses = List.copyOf(addresses);
         this.leader = addresses.getFirst();
-        rpc.introduce(addresses);
+        rpc.useRelays(addresses);
+rpc.relayTo(addresses);
     }
 
     public ControllerChannel(Environment environment, Cluster cluster) {

@@ -49,7 +49,7 @@ public final class Detours {
     /** A link has to work for about ten seconds on end before it is used again, so one that comes and goes is left alone. */
     private static final int ANSWERS_TO_RETURN = 10;
 
-    /** So many of the introduced nodes are tried as relays at once, and so many of the others. */
+    /** So many of the named relays are tried at once, and so many other peers. */
     private static final int CANDIDATES = 3;
 
     private final Loop loop;
@@ -59,7 +59,8 @@ public final class Detours {
     private final Relays relays;
     private final Counter changes;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
-    private final Set<String> introduced = ConcurrentHashMap.newKeySet();
+    private final Set<String> namedRelays = ConcurrentHashMap.newKeySet();
+private final Set<String> namedTargets = ConcurrentHashMap.newKeySet();
 
     /**
      * Starts to check the peers on the loop that {@code direct} belongs to.
@@ -71,7 +72,7 @@ public final class Detours {
         this.direct = direct;
         this.hangUp = hangUp;
         this.random = random;
-        this.relays = new Relays(direct, address -> introduced.contains(address) || peers.containsKey(address));
+        this.relays = new Relays(direct, address -> namedTargets.contains(address) || peers.containsKey(address));
         this.changes = Counter.builder("minitable.rpc.detour.changes")
                 .description("Times that this node changed its way to a peer")
                 .register(meters);
@@ -146,7 +147,7 @@ public final class Detours {
 
     private CompletableFuture<Optional<String>> findRelay(Peer peer) {
         CompletableFuture<Optional<String>> first = new CompletableFuture<>();
-        Futures.all(Stream.concat(candidates(peer, peers.keySet()), candidates(peer, introduced))
+        Futures.all(Stream.concat(candidates(peer, peers.keySet()), candidates(peer, namedRelays))
                         .distinct()
                         .map(relay -> ping(peer, relay, PING_TIMEOUT)
                                 .thenApply(works -> works && first.complete(Optional.of(relay))))
@@ -259,9 +260,14 @@ public final class Detours {
         }
 
         @Override
-        public void introduce(Collection<String> addresses) {
-            introduced.addAll(addresses);
-        }
+        public void useRelays(Collection<String> addresses) {
+namedRelays.addAll(addresses);
+}
+
+@Override
+public void relayTo(Collection<String> addresses) {
+namedTargets.addAll(addresses);
+}
 
         @Override
         public SortedMap<String, String> detours() {
