@@ -60,10 +60,10 @@ return outcome;
 
     private void watch(CompletableFuture<R> outcome, long nanos) {
         Loop.Timer timer = loop.schedule(Duration.ofNanos(nanos), () -> {
-            if (isOvertaken() || server.isSilentFor(patienceNanos)) {
+            if (isOvertaken() || server.silentNanos() >= patienceNanos) {
                 outcome.completeExceptionally(new NoAnswerException(server.address, "timed out", true));
             } else {
-                watch(outcome, patienceNanos);
+                watch(outcome, Math.max(patienceNanos - server.silentNanos(), patienceNanos / LEAST_WAIT_SHARE));
             }
         });
         outcome.whenComplete((_, _) -> timer.cancel());

@@ -65,8 +65,8 @@ long unansweredNanos() {
 return askedNanos.isPresent() ? loop().nanoTime() - askedNanos.getAsLong() : 0;
 }
 
-boolean isSilentFor(long nanos) {
-            return loop().nanoTime() - lastHeardNanos >= nanos;
+long silentNanos() {
+return loop().nanoTime() - lastHeardNanos;
         }
 
         boolean isUnaskedFor(long nanos) {
