@@ -37,7 +37,12 @@ default void useRelays(Collection<String> addresses) {}
 /** Lets others relay calls to these addresses through this process, as they may to those that it calls itself. */
 default void relayTo(Collection<String> addresses) {}
 
-    /** The addresses that this process reaches only through a relay, each with the relay's. */
+    /** Whether the last calls of this process to the address have had no answer. Only a hint, and it may be old. */
+default boolean isSilent(String address) {
+return false;
+}
+
+/** The addresses that this process reaches only through a relay, each with the relay's. */
     default SortedMap<String, String> detours() {
         return Collections.emptySortedMap();
     }

@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.protocol.Empty;
@@ -134,7 +135,20 @@ class DetoursTest {
         assertThat(senders).containsOnly("caller");
     }
 
-    private void introduceTarget() {
+    @Test
+void aChannelDoesNotWaitForAControllerThatItsProcessHasFoundSilent() {
+    relays.getFirst().rpc().serve(ECHO, CompletableFuture::completedFuture);
+    keepCalling();
+    target.pause();
+    world.runFor(Duration.ofSeconds(3));
+
+    CompletableFuture<NodeRef> answer = new ControllerChannel(caller, caller.rpc(), List.of("target", "r1")).call(ECHO, caller.self(), Duration.ofSeconds(10));
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(answer).isCompleted();
+}
+
+private void introduceTarget() {
         relays.forEach(relay -> relay.rpc().relayTo(List.of("target")));
     }
 

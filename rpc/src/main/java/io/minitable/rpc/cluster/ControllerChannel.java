@@ -48,12 +48,20 @@ rpc.relayTo(addresses);
     /** Makes a call that the leader may hold, such as a long poll, trying elsewhere after each attempt's timeout. */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
             Method<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
-        Call<Q, R> call = new Call<>(method, request, attemptTimeout, new Backoff(loop, timeout));
+        // Another channel of this process has waited for it in vain. If it still leads, the next one will say so.
+if (rpc.isSilent(leader)) {
+leader = after(leader);
+}
+Call<Q, R> call = new Call<>(method, request, attemptTimeout, new Backoff(loop, timeout));
         call.attempt();
         return call.result;
     }
 
-    private final class Call<Q extends MessageLite, R extends MessageLite> {
+    private String after(String address) {
+return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+}
+
+private final class Call<Q extends MessageLite, R extends MessageLite> {
         private final CompletableFuture<R> result = new CompletableFuture<>();
         private final Method<Q, R> method;
         private final Q request;
@@ -87,7 +95,7 @@ rpc.relayTo(addresses);
             if (leader.equals(target)) {
                 leader = error instanceof NotLeaderException redirect && redirect.leaderAddress() != null
                         ? redirect.leaderAddress()
-                        : addresses.get((addresses.indexOf(target) + 1) % addresses.size());
+                        : after(target);
             }
             // An attempt that the deadline cut short says less than the one before it.
             if (reason.isEmpty() || !backoff.remaining(attemptTimeout).isZero()) {

@@ -270,7 +270,13 @@ namedTargets.addAll(addresses);
 }
 
         @Override
-        public SortedMap<String, String> detours() {
+public boolean isSilent(String address) {
+Peer peer = peers.get(address);
+return peer != null && peer.lost;
+}
+
+@Override
+public SortedMap<String, String> detours() {
             return current();
         }
     }

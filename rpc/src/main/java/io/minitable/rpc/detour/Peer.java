@@ -28,7 +28,7 @@ final class Peer {
     boolean pinging;
 
     /** It could not be reached in any way, and has not answered since. */
-    boolean lost;
+    volatile boolean lost;
 
     Peer(String address) {
         this.address = address;
