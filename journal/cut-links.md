@@ -37,7 +37,10 @@ in flight, so it makes an overload worse.
 
 We guessed that the direct pings were queued behind megabytes of writes, gave them a connection of their own, and tried the direct link twice. The next run still made 6. The better
 explanation was that a server stalled for about a second, ran for a moment, and stalled again, and the relay's ping fell in that moment. The direct ping was answered in the same moment, but had
-timed out. Now its late answer counts, and the second try is gone. The own connection stays, since a connection with 16 MB unsent refuses calls at once.
+timed out. Now its late answer counts, and the second try is gone. 
+
+The pings' own connection then did harm. In one run of the script, its proxy seems to have let one new connection through a cut by mistake. Pings worked, the calls did not, the detour ended, and
+answers were refused for 13.7 s. A router that loses one flow would do the same. So pings are back on the connection that they vouch for, and only skip its refusal of calls when 16 MB are unsent.
 
 ## Relays in the simulator
 

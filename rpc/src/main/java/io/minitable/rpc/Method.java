@@ -11,11 +11,11 @@ import com.google.protobuf.Parser;
 public record Method<Q extends MessageLite, R extends MessageLite>(
         String name, Lane lane, Parser<Q> requestParser, Parser<R> responseParser) {
 
-    /** Each lane has its own connection to a peer, so large transfers never stand in front of small messages. */
+    /** The live and bulk lanes each have a connection to a peer, so large transfers never stand in front of small messages. */
     public enum Lane {
         LIVE,
         BULK,
-        /** For asking whether a link works, which a backlog on it must not delay. */
+        /** For asking whether the live connection works. It shares that one, and a backlog does not make it fail at once. */
         PROBE
     }
 

@@ -35,7 +35,7 @@ final class Switchboard {
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
     private final Dialers live;
     private final Dialer bulk;
-    private final Dialer probe;
+    
     private final Counter dropped;
     private final Detours detours;
 
@@ -56,7 +56,7 @@ final class Switchboard {
             return new Dialer(thread, loops.apply(thread), tls);
         });
         this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls);
-        this.probe = new Dialer(ioThread, ioLoop, tls);
+        
         this.dropped = Counter.builder("minitable.rpc.dropped")
                 .description("One-way messages dropped because the peer was unreachable or far behind")
                 .register(meters);
@@ -66,7 +66,7 @@ final class Switchboard {
                                         .mapToInt(Dialer::connectionCount)
                                         .sum()
                                 + bulk.connectionCount()
-                                + probe.connectionCount())
+                                )
                 .description("Connections that this node has opened to others")
                 .register(meters);
         this.detours = new Detours(
@@ -102,7 +102,7 @@ final class Switchboard {
     void hangUp() {
         live.all().forEach(Dialer::hangUp);
         bulk.hangUp();
-        probe.hangUp();
+        
     }
 
     static <M extends MessageLite> M requireSendable(M message) {
@@ -114,9 +114,9 @@ final class Switchboard {
 
     private Dialer dialer(Method<?, ?> method, String address) {
         return switch (method.lane()) {
-            case LIVE -> live.of(address);
+            case LIVE, PROBE -> live.of(address);
             case BULK -> bulk;
-            case PROBE -> probe;
+            
         };
     }
 
