@@ -46,3 +46,33 @@ answers were refused for 13.7 s. A router that loses one flow would do the same.
 
 With relays always on, every scripted test that cuts a link would have stopped testing what it was written for, and still passed. So a world has them only if it asks, and three
 random seeds in four do.
+
+## One node pauses, dies or is slow
+
+`bench/failures` now strikes the busiest node of each role in all three ways. Slow means stopped for 200 ms in every 250. Fourteen processes and the load shared one virtual machine of
+8 cores. At the default 20,000 mutations a second that machine was saturated before any fault, with a write p99 of 250 ms. No panel was missed, but a slow tablet server then gave
+writes of 5.1 s and an age of 2.3 s, and a paused one writes of 2.3 s. We did not mend the slow case: its leaders leave after about 4 s, and only if the others are four times faster.
+
+At 8,000 a second, the one miss was writes while a tablet server was paused. The election took under a second, and the rest was the client's.
+
+| the client gives up on a server | write p99 | longest |
+| --- | --- | --- |
+| A second after each call, or a tenth of that if a redirect sends it back | 1,393 ms | 2,040 ms |
+| A second after the first call that has had no answer | 868 ms | 2,023 ms |
+| Also a second after the last answer, where it had checked only once a second | F6P99 | F6MAX |
+
+The tenth of a second alone took the longest write in 60 simulated pauses from 2,019 to 1,335 ms.
+
+A gateway has several channels to the controllers, and each waited a second for a lost leader in its turn: a login and a query took 2 s together, and other reads stalled up to 12 s after the cut.
+A channel now skips a controller that its process has found silent. One run of the script, before this and before the pings moved, had no answer for 8.2 s with the controllers' leader cut
+from everyone. We had no logs of it, and seven more such cuts took 2.0 to 2.4 s.
+
+## Blocks without a remedy
+
+The simulated operator used to force any tablet without a leader, with `accept_empty`. It now types only the command that the tablet's `detail` gives. Of 800 disasters, 8 then stayed blocked.
+
+| how many | state | now |
+| --- | --- | --- |
+| 3 | The controller that we forced had lost its state. It had logged a value to force it with, and the force silently did nothing. | It offers none. `cluster status` probes each controller, and names the one with a state and the latest log, or says to restore a backup. |
+| 1 | Restored controllers had forgotten the plan of a split, and the child had no leader, so its keys were in no listed tablet. | The directory takes the child's id from its parent's report, so it can be forced. |
+| 4 | After a rollback every tablet served, but a tablet server stayed unhealthy. | Not traced, and not mended. We suspect a lone replica of a forgotten split's child. |
