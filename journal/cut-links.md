@@ -23,12 +23,12 @@ Controllers know every node, so they can always relay. We did not let a node rel
 
 `partial-partition.py` holds back the bytes of a link for 60 s, and gives the longest time without a success. A sample answer counts while it is within the staleness limit.
 
-| cut | 162becc, as reported | with relays |
-| --- | --- | --- |
-| tablet leader from the controllers | the whole cut | 0.4 s |
-| controllers' leader from the sample servers | the whole cut | 0.3 s |
-| tablet leader from the gateways (writes) | the whole cut | 1.5 s |
-| controllers' leader from everyone | not run again | 2.2 s |
+| cut | 162becc, as reported | first version | last |
+| --- | --- | --- | --- |
+| tablet leader from the controllers | the whole cut | 0.4 s | 0.6 s |
+| controllers' leader from the sample servers | the whole cut | 0.3 s | 0.3 s |
+| tablet leader from the gateways (writes) | the whole cut | 1.5 s | 1.5 s |
+| controllers' leader from everyone | not run again | 2.2 s | 2.1 s |
 
 ## Detours that nobody needed
 
@@ -59,9 +59,9 @@ At 8,000 a second, the one miss was writes while a tablet server was paused. The
 | --- | --- | --- |
 | A second after each call, or a tenth of that if a redirect sends it back | 1,393 ms | 2,040 ms |
 | A second after the first call that has had no answer | 868 ms | 2,023 ms |
-| Also a second after the last answer, where it had checked only once a second | F6P99 | F6MAX |
+| Also a second after the last answer, where it had checked only once a second | 733 ms | 1,147 ms |
 
-The tenth of a second alone took the longest write in 60 simulated pauses from 2,019 to 1,335 ms.
+Each row is one run, and main moved between them. The tenth of a second alone took the longest write in 60 simulated pauses from 2,019 to 1,335 ms.
 
 A gateway has several channels to the controllers, and each waited a second for a lost leader in its turn: a login and a query took 2 s together, and other reads stalled up to 12 s after the cut.
 A channel now skips a controller that its process has found silent. One run of the script, before this and before the pings moved, had no answer for 8.2 s with the controllers' leader cut

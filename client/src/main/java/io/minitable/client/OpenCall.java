@@ -21,7 +21,6 @@ final class OpenCall<R extends MessageLite> {
     private final long patienceNanos;
     private final CompletableFuture<R> answer = new CompletableFuture<>();
     private int copies;
-    
 
     /** The last copy is lost or stuck if the server answers a call from this time. Each copy is given twice as long. */
     private long overtakenByNanos;
@@ -45,9 +44,10 @@ final class OpenCall<R extends MessageLite> {
                     .whenComplete((response, failure) -> Futures.settle(answer, response, failure));
         }
         CompletableFuture<R> outcome = answer.copy();
-        // The server's silence counts from any call, or each write in a queue would wait out a stopped server in its turn.
-watch(outcome, Math.max(patienceNanos - server.unansweredNanos(), patienceNanos / LEAST_WAIT_SHARE));
-return outcome;
+        // The server's silence counts from any call, or each write in a queue would wait out a stopped server in its
+        // turn.
+        watch(outcome, Math.max(patienceNanos - server.unansweredNanos(), patienceNanos / LEAST_WAIT_SHARE));
+        return outcome;
     }
 
     boolean isAnswered() {

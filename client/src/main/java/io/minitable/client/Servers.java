@@ -1,6 +1,5 @@
 package io.minitable.client;
 
-import java.util.OptionalLong;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Environment;
@@ -9,6 +8,7 @@ import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Calls tablet servers, and learns from all their answers whether one is slow or has stopped. On the loop only. */
@@ -24,8 +24,8 @@ final class Servers {
         private long lastSentNanos;
         private long lastHeardNanos;
 
-/** When the first call since its last answer was sent, if there is one. */
-private OptionalLong askedNanos = OptionalLong.empty();
+        /** When the first call since its last answer was sent, if there is one. */
+        private OptionalLong askedNanos = OptionalLong.empty();
 
         /** When the latest of the calls that it has answered was sent. */
         private long servedUpToNanos;
@@ -41,14 +41,14 @@ private OptionalLong askedNanos = OptionalLong.empty();
                 Method<Q, R> method, Q request, Duration timeout) {
             long sentNanos = loop().nanoTime();
             lastSentNanos = sentNanos;
-if (askedNanos.isEmpty()) {
-askedNanos = OptionalLong.of(sentNanos);
-}
+            if (askedNanos.isEmpty()) {
+                askedNanos = OptionalLong.of(sentNanos);
+            }
             CompletableFuture<R> answer = environment.rpc().call(address, method, request, timeout);
             answer.whenComplete((_, failure) -> {
                 if (failure == null || !(MinitableException.from(failure) instanceof NoAnswerException)) {
                     lastHeardNanos = loop().nanoTime();
-askedNanos = OptionalLong.empty();
+                    askedNanos = OptionalLong.empty();
                     servedUpToNanos += Math.max(0, sentNanos - servedUpToNanos);
                 }
             });
@@ -61,12 +61,12 @@ askedNanos = OptionalLong.empty();
         }
 
         /** For how long it has been asked without answering anything. */
-long unansweredNanos() {
-return askedNanos.isPresent() ? loop().nanoTime() - askedNanos.getAsLong() : 0;
-}
+        long unansweredNanos() {
+            return askedNanos.isPresent() ? loop().nanoTime() - askedNanos.getAsLong() : 0;
+        }
 
-long silentNanos() {
-return loop().nanoTime() - lastHeardNanos;
+        long silentNanos() {
+            return loop().nanoTime() - lastHeardNanos;
         }
 
         boolean isUnaskedFor(long nanos) {

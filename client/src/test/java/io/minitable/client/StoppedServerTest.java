@@ -2,7 +2,6 @@ package io.minitable.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -22,6 +21,7 @@ import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StoppedServerTest {
@@ -31,42 +31,54 @@ class StoppedServerTest {
     private final VirtualProcess leader = world.start("leader", Settings.defaults());
     private final VirtualProcess successor = world.start("successor", Settings.defaults());
 
-    private final Table table = MinitableClient.on(world.start("client", Settings.defaults()), List.of("successor"), ClientOptions.DEFAULTS)
-  .table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
+    private final Table table = MinitableClient.on(
+                    world.start("client", Settings.defaults()), List.of("successor"), ClientOptions.DEFAULTS)
+            .table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
 
-/** The leader answers at once, but never for the key "stuck". */
-@BeforeEach
-void learnTheRoutes() {
-LocateResponse.Builder routes = LocateResponse.newBuilder();
+    /** The leader answers at once, but never for the key "stuck". */
+    @BeforeEach
+    void learnTheRoutes() {
+        LocateResponse.Builder routes = LocateResponse.newBuilder();
         for (KeyRange keys : KeyRange.ALL.splitAt(Key.of("m"))) {
-            routes.addRoutes(TabletRoute.newBuilder().setTableId(1).setTabletId(routes.getRoutesCount() + 1L).setKeys(Messages.of(keys))
-                .addReplicas(leader.self()).addReplicas(successor.self()));
+            routes.addRoutes(TabletRoute.newBuilder()
+                    .setTableId(1)
+                    .setTabletId(routes.getRoutesCount() + 1L)
+                    .setKeys(Messages.of(keys))
+                    .addReplicas(leader.self())
+                    .addReplicas(successor.self()));
         }
         successor.rpc().serve(RoutingMethods.LOCATE, _ -> CompletableFuture.completedFuture(routes.build()));
         for (VirtualProcess server : List.of(leader, successor)) {
-            server.rpc().serve(TabletMethods.WRITE, request -> server.equals(leader) && Key.from(request.getMutations(0).getKey()).equals(Key.of("stuck"))
- ? new CompletableFuture<>() : CompletableFuture.completedFuture(WriteResponse.newBuilder().addCommitTimestamps(1).build()));
-}
-var _ = world.await(table.delete(table.key("a")));
-
+            server.rpc()
+                    .serve(
+                            TabletMethods.WRITE,
+                            request -> server.equals(leader)
+                                            && Key.from(request.getMutations(0).getKey())
+                                                    .equals(Key.of("stuck"))
+                                    ? new CompletableFuture<>()
+                                    : CompletableFuture.completedFuture(WriteResponse.newBuilder()
+                                            .addCommitTimestamps(1)
+                                            .build()));
         }
+        var _ = world.await(table.delete(table.key("a")));
+    }
 
-@Test
-void aWriteThatWasSentJustBeforeTheLastAnswerWaitsNoSecondTime() {
-CompletableFuture<WriteResult> quick = table.delete(table.key("a"));
-world.runFor(Duration.ofNanos(50_000));
-CompletableFuture<WriteResult> stuck = table.delete(table.key("stuck"));
-var _ = world.await(quick);
+    @Test
+    void aWriteThatWasSentJustBeforeTheLastAnswerWaitsNoSecondTime() {
+        CompletableFuture<WriteResult> quick = table.delete(table.key("a"));
+        world.runFor(Duration.ofNanos(50_000));
+        CompletableFuture<WriteResult> stuck = table.delete(table.key("stuck"));
+        var _ = world.await(quick);
 
-leader.pause();
-world.runFor(Attempts.PATIENCE.multipliedBy(3).dividedBy(2));
+        leader.pause();
+        world.runFor(Attempts.PATIENCE.multipliedBy(3).dividedBy(2));
 
-assertThat(stuck).isCompleted();
-}
+        assertThat(stuck).isCompleted();
+    }
 
-@Test
-void aWriteDoesNotWaitOutASilenceThatAnotherHasAlreadyWaitedFor() {
-leader.pause();
+    @Test
+    void aWriteDoesNotWaitOutASilenceThatAnotherHasAlreadyWaitedFor() {
+        leader.pause();
         var _ = world.await(table.delete(table.key("a")));
         CompletableFuture<WriteResult> later = table.delete(table.key("z"));
         world.runFor(Attempts.PATIENCE.dividedBy(2));

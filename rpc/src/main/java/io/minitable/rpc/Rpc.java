@@ -32,17 +32,17 @@ public interface Rpc {
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);
 
     /** Names nodes that can relay a call round a cut link to any other. */
-default void useRelays(Collection<String> addresses) {}
+    default void useRelays(Collection<String> addresses) {}
 
-/** Lets others relay calls to these addresses through this process, as they may to those that it calls itself. */
-default void relayTo(Collection<String> addresses) {}
+    /** Lets others relay calls to these addresses through this process, as they may to those that it calls itself. */
+    default void relayTo(Collection<String> addresses) {}
 
     /** Whether the last calls of this process to the address have had no answer. Only a hint, and it may be old. */
-default boolean isSilent(String address) {
-return false;
-}
+    default boolean isSilent(String address) {
+        return false;
+    }
 
-/** The addresses that this process reaches only through a relay, each with the relay's. */
+    /** The addresses that this process reaches only through a relay, each with the relay's. */
     default SortedMap<String, String> detours() {
         return Collections.emptySortedMap();
     }

@@ -2,7 +2,6 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.protocol.Empty;
@@ -10,6 +9,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
@@ -136,19 +136,20 @@ class DetoursTest {
     }
 
     @Test
-void aChannelDoesNotWaitForAControllerThatItsProcessHasFoundSilent() {
-    relays.getFirst().rpc().serve(ECHO, CompletableFuture::completedFuture);
-    keepCalling();
-    target.pause();
-    world.runFor(Duration.ofSeconds(3));
+    void aChannelDoesNotWaitForAControllerThatItsProcessHasFoundSilent() {
+        relays.getFirst().rpc().serve(ECHO, CompletableFuture::completedFuture);
+        keepCalling();
+        target.pause();
+        world.runFor(Duration.ofSeconds(3));
 
-    CompletableFuture<NodeRef> answer = new ControllerChannel(caller, caller.rpc(), List.of("target", "r1")).call(ECHO, caller.self(), Duration.ofSeconds(10));
-    world.runFor(Duration.ofMillis(100));
+        CompletableFuture<NodeRef> answer = new ControllerChannel(caller, caller.rpc(), List.of("target", "r1"))
+                .call(ECHO, caller.self(), Duration.ofSeconds(10));
+        world.runFor(Duration.ofMillis(100));
 
-    assertThat(answer).isCompleted();
-}
+        assertThat(answer).isCompleted();
+    }
 
-private void introduceTarget() {
+    private void introduceTarget() {
         relays.forEach(relay -> relay.rpc().relayTo(List.of("target")));
     }
 

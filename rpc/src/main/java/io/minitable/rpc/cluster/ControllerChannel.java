@@ -32,7 +32,7 @@ public final class ControllerChannel {
         this.addresses = List.copyOf(addresses);
         this.leader = addresses.getFirst();
         rpc.useRelays(addresses);
-rpc.relayTo(addresses);
+        rpc.relayTo(addresses);
     }
 
     public ControllerChannel(Environment environment, Cluster cluster) {
@@ -49,19 +49,19 @@ rpc.relayTo(addresses);
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
             Method<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
         // Another channel of this process has waited for it in vain. If it still leads, the next one will say so.
-if (rpc.isSilent(leader)) {
-leader = after(leader);
-}
-Call<Q, R> call = new Call<>(method, request, attemptTimeout, new Backoff(loop, timeout));
+        if (rpc.isSilent(leader)) {
+            leader = after(leader);
+        }
+        Call<Q, R> call = new Call<>(method, request, attemptTimeout, new Backoff(loop, timeout));
         call.attempt();
         return call.result;
     }
 
     private String after(String address) {
-return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
-}
+        return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+    }
 
-private final class Call<Q extends MessageLite, R extends MessageLite> {
+    private final class Call<Q extends MessageLite, R extends MessageLite> {
         private final CompletableFuture<R> result = new CompletableFuture<>();
         private final Method<Q, R> method;
         private final Q request;

@@ -60,7 +60,7 @@ public final class Detours {
     private final Counter changes;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Set<String> namedRelays = ConcurrentHashMap.newKeySet();
-private final Set<String> namedTargets = ConcurrentHashMap.newKeySet();
+    private final Set<String> namedTargets = ConcurrentHashMap.newKeySet();
 
     /**
      * Starts to check the peers on the loop that {@code direct} belongs to.
@@ -261,22 +261,22 @@ private final Set<String> namedTargets = ConcurrentHashMap.newKeySet();
 
         @Override
         public void useRelays(Collection<String> addresses) {
-namedRelays.addAll(addresses);
-}
-
-@Override
-public void relayTo(Collection<String> addresses) {
-namedTargets.addAll(addresses);
-}
+            namedRelays.addAll(addresses);
+        }
 
         @Override
-public boolean isSilent(String address) {
-Peer peer = peers.get(address);
-return peer != null && peer.lost;
-}
+        public void relayTo(Collection<String> addresses) {
+            namedTargets.addAll(addresses);
+        }
 
-@Override
-public SortedMap<String, String> detours() {
+        @Override
+        public boolean isSilent(String address) {
+            Peer peer = peers.get(address);
+            return peer != null && peer.lost;
+        }
+
+        @Override
+        public SortedMap<String, String> detours() {
             return current();
         }
     }

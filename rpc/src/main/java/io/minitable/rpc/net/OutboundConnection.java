@@ -47,7 +47,7 @@ final class OutboundConnection extends Connection {
 
     <Q extends MessageLite, R extends MessageLite> void call(
             Method<Q, R> method, Q request, Duration timeout, CompletableFuture<R> result) {
-if (isClosed() || (isBacklogged() && method.lane() != Method.Lane.PROBE)) {
+        if (isClosed() || (isBacklogged() && method.lane() != Method.Lane.PROBE)) {
             result.completeExceptionally(
                     new NoAnswerException(address, isClosed() ? closeReason : "it is far behind", false));
             return;

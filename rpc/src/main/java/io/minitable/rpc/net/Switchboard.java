@@ -35,7 +35,7 @@ final class Switchboard {
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
     private final Dialers live;
     private final Dialer bulk;
-    
+
     private final Counter dropped;
     private final Detours detours;
 
@@ -56,7 +56,7 @@ final class Switchboard {
             return new Dialer(thread, loops.apply(thread), tls);
         });
         this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls);
-        
+
         this.dropped = Counter.builder("minitable.rpc.dropped")
                 .description("One-way messages dropped because the peer was unreachable or far behind")
                 .register(meters);
@@ -65,8 +65,7 @@ final class Switchboard {
                         () -> live.all().stream()
                                         .mapToInt(Dialer::connectionCount)
                                         .sum()
-                                + bulk.connectionCount()
-                                )
+                                + bulk.connectionCount())
                 .description("Connections that this node has opened to others")
                 .register(meters);
         this.detours = new Detours(
@@ -102,7 +101,6 @@ final class Switchboard {
     void hangUp() {
         live.all().forEach(Dialer::hangUp);
         bulk.hangUp();
-        
     }
 
     static <M extends MessageLite> M requireSendable(M message) {
@@ -116,7 +114,6 @@ final class Switchboard {
         return switch (method.lane()) {
             case LIVE, PROBE -> live.of(address);
             case BULK -> bulk;
-            
         };
     }
 
