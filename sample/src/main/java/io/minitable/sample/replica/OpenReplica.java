@@ -2,6 +2,7 @@ package io.minitable.sample.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.rpc.PackedRows;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -210,7 +211,7 @@ final class OpenReplica {
     boolean canTake(SnapshotChunk chunk) {
         return bands.containsKey(chunk.getBandId())
                 && !store.backlogged()
-                && chunk.getRowsList().stream().allMatch(row -> fits(row.getValue()));
+                && chunk.getMostCells() <= schema.valueColumns().size();
     }
 
     private boolean fits(ByteString row) {
@@ -261,9 +262,9 @@ final class OpenReplica {
     private record Wanted(SnapshotChunk chunk, KeyRange keys) {
         Snapshot snapshot() {
             if (keys.equals(Messages.range(chunk.getKeys()))) {
-                return new Snapshot(keys, chunk.getAt(), chunk.getRowsList());
+                return new Snapshot(keys, chunk.getAt(), new PackedRows(chunk));
             }
-            List<StoredRow> rows = chunk.getRowsList().stream()
+            List<StoredRow> rows = new PackedRows(chunk).stream()
                     .filter(row -> keys.contains(Key.from(row.getKey())))
                     .toList();
             return new Snapshot(keys, chunk.getAt(), rows);

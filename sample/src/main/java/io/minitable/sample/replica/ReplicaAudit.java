@@ -1,5 +1,8 @@
 package io.minitable.sample.replica;
 
+import io.minitable.protocol.StoredRow;
+import io.minitable.core.TableSchema;
+import io.minitable.rpc.PackedRows;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -55,7 +58,7 @@ final class ReplicaAudit {
     /** What all the audits of a server share. */
     record Tools(Environment environment, ControllerChannel controllers, Admission admission, Worker worker) {}
 
-    private record Compared(SnapshotChunk chunk, List<Key> mismatches) {}
+    private record Compared(SnapshotChunk chunk, List<Long> hashes, List<Key> mismatches) {}
 
     ReplicaAudit(Tools tools, ShardReplica replica, AuditRequest request, Throttle throttle) {
         OpenReplica opened = replica.open();
@@ -151,27 +154,29 @@ final class ReplicaAudit {
         }
         Admission.Demand demand = new Admission.Demand(replica::equals, keys, band.hashes(), chunk.getAt(), 0);
         return tools.admission.pin(demand, STEP_TIMEOUT).thenCompose(pin -> {
-            RowComparison comparison = new RowComparison(open.schema(), chunk.getRowsList());
+            TableSchema schema = open.schema();
             return tools.worker.call(() -> {
                 try (pin) {
                     if (!pin.bandIds().contains(band.id())) {
                         throw SqlState.UNAVAILABLE.error("the sample was dropped and made again during the audit");
                     }
+                    List<StoredRow> rows = List.copyOf(new PackedRows(chunk));
+                    RowComparison comparison = new RowComparison(schema, rows);
                     try {
                         pin.store().scan(band.id(), keys, chunk.getAt(), comparison::see);
                     } finally {
                         // If the band was dropped meanwhile, that explains whatever the scan threw.
                         pin.verify();
                     }
-                    return new Compared(chunk, comparison.mismatches());
+                    return new Compared(chunk, rows.stream().map(row -> Key.from(row.getKey()).hash()).toList(), comparison.mismatches());
                 }
             });
         });
     }
 
     private void count(Compared compared) {
-        compared.chunk.getRowsList().forEach(row -> count(Key.from(row.getKey()).hash(), rowsChecked));
-        replica.audited(compared.chunk.getRowsCount(), compared.mismatches.size());
+        compared.hashes.forEach(hash -> count(hash, rowsChecked));
+        replica.audited(compared.chunk.getRowCount(), compared.mismatches.size());
         if (!compared.mismatches.isEmpty()) {
             compared.mismatches.forEach(key -> count(hashOrZero(key), mismatches));
             bandDiffers = true;

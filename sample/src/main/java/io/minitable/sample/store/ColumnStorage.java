@@ -25,7 +25,7 @@ import java.util.function.ToLongFunction;
 public final class ColumnStorage implements ShardStorage {
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final int THREADS = 2;
-    private static final int MAX_HELPERS = 3;
+    private static final int MAX_HELPERS = 7;
 
     private final Environment environment;
     private final ShardFolders folders;
@@ -43,7 +43,7 @@ public final class ColumnStorage implements ShardStorage {
         this.folders = new ShardFolders(folder);
         this.memory =
                 new NativeMemory(leases, environment.settings().bytes("sample.dictionary_memory", machineBytes / 8));
-        int helperThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2 - 1, 1, MAX_HELPERS);
+        int helperThreads = Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4 - 1, 1, MAX_HELPERS);
         Worker encoder = environment.newBackgroundWorker("sample-encode", helperThreads);
         this.helpers = new Helpers(task -> encoder.run(task::run), helperThreads);
         Worker applier = environment.newWorker("sample-apply", THREADS);

@@ -3,6 +3,7 @@ package io.minitable.sample.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.rpc.PackedRows;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -360,13 +361,12 @@ class SampleServerTest {
     }
 
     private CompletableFuture<?> send(KeyRange keys, long at, StoredRow... rows) {
-        SnapshotChunk chunk = SnapshotChunk.newBuilder()
+        SnapshotChunk chunk = PackedRows.pack(List.of(rows))
                 .setShardId(SHARD)
                 .setBandId(BAND)
                 .setKeys(Messages.of(keys))
                 .setAt(seconds(at))
                 .setLineage(Lineages.of(branches, seconds(at)))
-                .addAllRows(List.of(rows))
                 .build();
         return others.rpc().call("sample", ForwardMethods.INSTALL, chunk, SECOND);
     }

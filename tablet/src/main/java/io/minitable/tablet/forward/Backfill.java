@@ -1,5 +1,7 @@
 package io.minitable.tablet.forward;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Lineage;
@@ -7,26 +9,30 @@ import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Throttle;
+import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.tablet.api.TabletView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends snapshots to the feeds that no change log can help, one chunk at a time for the whole node. A chunk is read once
- * and goes to every replica that needs it, while the next is read. Where to go on is whatever the replicas still lack, so it resumes by itself
- * after any crash, split or move.
+ * Sends snapshots to the feeds that no change log can help. A few scans run at once, each of one band of one tablet. A chunk
+ * is read once and goes to every replica that needs it, while the next is read. Where to go on is whatever the replicas
+ * still lack, so it resumes by itself after any crash, split or move.
  */
 final class Backfill {
     private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
@@ -38,31 +44,42 @@ final class Backfill {
 
     private static final int CHUNKS_A_TURN = 8;
 
+    /** Enough that a replica has the next chunks by the time that it has stored the last. */
+    private static final int MAX_SCANS = 3;
+
+    private static final int READER_THREADS = 2;
+
     private final ForwardContext context;
     private final Loop loop;
+    private final Worker reader;
     private final Supplier<Collection<Peer>> peers;
     private final Throttle throttle;
     private final ForwardContext.Traffic traffic;
     private final Counter rowsRead;
-    private final Set<Peer> busy = new HashSet<>();
-    private boolean running;
-    private @Nullable Reading ahead;
-    private long turnBandId;
-    private int chunksLeftInTurn;
+
+    /** The feeds that lacked rows at the last tick. */
+    private final NavigableMap<Scan, List<Target>> wanted =
+            new TreeMap<>(Comparator.comparingLong(Scan::bandId).thenComparingLong(Scan::tabletId));
+
+    private final Set<Scan> running = new HashSet<>();
+
+    /** Those with a chunk that is unanswered, or has just failed. */
+    private final Set<Feed> busyFeeds = new HashSet<>();
+
+    private final Multiset<Peer> busyPeers = HashMultiset.create();
+    private long lastBandId;
+
+    private record Scan(long bandId, long tabletId) {}
+
+    private record Target(Peer peer, Feed feed) {}
+
+    private record Need(Target target, Feed.Source source, KeyRange keys) {}
 
     /** A chunk from the start of these keys, which is being read. */
-    private record Reading(Feed.Id feed, KeyRange keys, CompletableFuture<Encoded> chunk) {}
+    private record Reading(KeyRange keys, CompletableFuture<Encoded> chunk) {}
 
-    private record Need(Peer peer, Feed feed, Feed.Source source, KeyRange keys) {}
-
-    /** A chunk with its message, which is made and measured on the reader's thread so that writes need not wait. */
+    /** A chunk with its message, which is made on the reader's thread so that writes need not wait. */
     private record Encoded(RowChunk chunk, SnapshotChunk whole) {
-        static Encoded of(RowChunk chunk, Lineage lineage) {
-            SnapshotChunk whole = chunk.message(chunk.keys(), lineage).build();
-            var _ = whole.getSerializedSize();
-            return new Encoded(chunk, whole);
-        }
-
         SnapshotChunk.Builder message(KeyRange part) {
             return part.equals(chunk.keys()) ? whole.toBuilder() : chunk.message(part, whole.getLineage());
         }
@@ -71,129 +88,166 @@ final class Backfill {
     Backfill(ForwardContext context, Supplier<Collection<Peer>> peers, Throttle throttle) {
         this.context = context;
         this.loop = context.environment().loop();
+        this.reader = context.environment().newBackgroundWorker("snapshot-read", READER_THREADS);
         this.peers = peers;
         this.throttle = throttle;
         this.traffic = context.traffic("snapshot");
         this.rowsRead = context.counter("rows.read", "Stored rows that were read", "snapshot");
     }
 
+    /** Call it once a tick. */
     void advance() {
-        if (running) {
-            return;
+        wanted.clear();
+        for (Peer peer : peers.get()) {
+            for (Feed feed : peer.feeds()) {
+                var target = new Target(peer, feed);
+                if (firstNeed(target).isPresent()) {
+                    wanted.computeIfAbsent(new Scan(feed.id().bandId(), feed.id().tabletId()), _ -> new ArrayList<>())
+                            .add(target);
+                }
+            }
         }
-        List<Need> needs = needs();
-        Reading guessed = ahead;
-        ahead = null;
-        if (needs.isEmpty()) {
-            return;
+        startScans();
+    }
+
+    private Optional<Need> firstNeed(Target target) {
+        return target.feed
+                .source(context.tablets())
+                .flatMap(source -> target.feed.needingSnapshot(source).stream()
+                        .findFirst()
+                        .map(keys -> new Need(target, source, keys)));
+    }
+
+    private void startScans() {
+        while (running.size() < MAX_SCANS) {
+            Scan scan = nextInTurn();
+            if (scan == null) {
+                return;
+            }
+            if (step(scan, CHUNKS_A_TURN, null)) {
+                running.add(scan);
+                lastBandId = scan.bandId;
+            } else {
+                wanted.remove(scan);
+            }
         }
-        running = true;
-        Need first = inTurn(needs);
-        Reading reading = guessed != null && guessed.feed.equals(first.feed.id()) && guessed.keys.equals(first.keys)
-                ? guessed
-                : read(first.feed, first.source, first.keys);
-        reading.chunk
-                .thenCompose(encoded -> {
-                    first.keys.after(encoded.chunk.keys()).ifPresent(rest -> readAhead(first.feed, rest));
-                    return share(encoded, first.feed.id());
-                })
-                .whenComplete((_, failure) -> loop.execute(() -> {
-                    running = false;
-                    if (failure != null) {
-                        LOG.warn(
-                                "Tablet {} could not be read for a snapshot",
-                                first.feed.id().tabletId(),
-                                failure);
-                        first.feed.forget();
-                    }
-                    advance();
-                }));
     }
 
     /** Bands take turns in the order of their ids, so that a small sample does not wait for a large one. */
-    private Need inTurn(List<Need> needs) {
-        long from = chunksLeftInTurn > 0 ? turnBandId : turnBandId + 1;
-        Need next = Collections.min(
-                needs,
-                (a, b) -> Long.compareUnsigned(
-                        a.feed.id().bandId() - from, b.feed.id().bandId() - from));
-        boolean sameTurn = chunksLeftInTurn > 0 && next.feed.id().bandId() == turnBandId;
-        chunksLeftInTurn = (sameTurn ? chunksLeftInTurn : CHUNKS_A_TURN) - 1;
-        turnBandId = next.feed.id().bandId();
-        return next;
+    private @Nullable Scan nextInTurn() {
+        var last = new Scan(lastBandId, Long.MAX_VALUE);
+        for (var scans : List.of(wanted.tailMap(last, false), wanted.headMap(last, true))) {
+            for (Scan scan : scans.keySet()) {
+                if (!running.contains(scan)) {
+                    return scan;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Begins the scan's next chunk, and says whether any replica can take one now. */
+    private boolean step(Scan scan, int chunksLeft, @Nullable Reading ahead) {
+        Need first = ready(scan).flatMap(target -> firstNeed(target).stream()).findFirst().orElse(null);
+        if (first == null) {
+            return false;
+        }
+        Feed feed = first.target.feed;
+        Reading reading = ahead != null && ahead.keys.equals(first.keys) ? ahead : read(feed, first.source, first.keys);
+        reading.chunk
+                .thenCompose(encoded -> {
+                    Optional<Reading> next = first.keys
+                            .after(encoded.chunk.keys())
+                            .filter(_ -> chunksLeft > 1)
+                            .flatMap(rest -> readAhead(feed, rest));
+                    return share(scan, encoded).thenApply(_ -> next);
+                })
+                .whenComplete((next, failure) -> loop.execute(() -> {
+                    if (failure != null) {
+                        LOG.warn("Tablet {} could not be read for a snapshot", scan.tabletId, failure);
+                        feed.forget();
+                    }
+                    if (failure != null || chunksLeft == 1 || !step(scan, chunksLeft - 1, next.orElse(null))) {
+                        running.remove(scan);
+                        startScans();
+                    }
+                }));
+        return true;
+    }
+
+    private Stream<Target> ready(Scan scan) {
+        return wanted.getOrDefault(scan, List.of()).stream().filter(this::isReady);
+    }
+
+    private boolean isReady(Target target) {
+        return !busyFeeds.contains(target.feed) && busyPeers.count(target.peer) < MAX_SCANS;
     }
 
     private Reading read(Feed feed, Feed.Source source, KeyRange keys) {
         TabletView view = source.tablet().view();
         Lineage lineage = source.tablet().lineage();
-        return new Reading(feed.id(), keys, context.reader().call(() -> {
+        return new Reading(keys, reader.call(() -> {
             try (view) {
-                return Encoded.of(RowChunk.read(view, keys, feed.hashes(), context.messageBytes()), lineage);
+                RowChunk chunk = RowChunk.read(view, keys, feed.hashes(), context.messageBytes());
+                return new Encoded(chunk, chunk.message(chunk.keys(), lineage).build());
             }
         }));
     }
 
-    private void readAhead(Feed feed, KeyRange keys) {
-        feed.source(context.tablets())
+    private Optional<Reading> readAhead(Feed feed, KeyRange keys) {
+        return feed.source(context.tablets())
                 .filter(source -> source.keys().encloses(keys))
-                .ifPresent(source -> ahead = read(feed, source, keys));
+                .map(source -> read(feed, source, keys));
     }
 
-    private List<Need> needs() {
-        List<Need> needs = new ArrayList<>();
-        for (Peer peer : peers.get()) {
-            for (Feed feed : busy.contains(peer) ? List.<Feed>of() : peer.feeds()) {
-                feed.source(context.tablets())
-                        .ifPresent(source -> feed.needingSnapshot(source)
-                                .forEach(keys -> needs.add(new Need(peer, feed, source, keys))));
-            }
-        }
-        return needs;
-    }
-
-    /** Completes when the next chunk may be read. */
-    private CompletableFuture<Void> share(Encoded encoded, Feed.Id readFor) {
+    /** Completes when the next chunk may be sent. */
+    private CompletableFuture<Void> share(Scan scan, Encoded encoded) {
         RowChunk chunk = encoded.chunk;
         rowsRead.increment((double) chunk.rowsRead());
         CompletableFuture<Void> paid = throttle.pay(chunk.bytesRead());
         List<CompletableFuture<Void>> sent = new ArrayList<>();
-        for (Need need : needs()) {
-            Optional<KeyRange> shared = need.keys.intersection(chunk.keys());
-            if (need.feed.id().bandId() == readFor.bandId()
-                    && need.feed.id().tableId() == readFor.tableId()
-                    && shared.isPresent()
-                    && busy.add(need.peer)) {
-                sent.add(send(need, encoded, shared.get()));
-            }
+        for (Target target : wanted.getOrDefault(scan, List.of())) {
+            target.feed.source(context.tablets()).filter(_ -> isReady(target)).stream()
+                    .flatMap(source -> target.feed.needingSnapshot(source).stream())
+                    .flatMap(keys -> keys.intersection(chunk.keys()).stream())
+                    .findFirst()
+                    .ifPresent(shared -> sent.add(send(target, encoded, shared)));
         }
         CompletableFuture<Void> waited = CompletableFuture.allOf(sent.toArray(new CompletableFuture<?>[0]));
         Loop.Timer patience = loop.schedule(PATIENCE, () -> Futures.complete(waited));
         return waited.thenRun(patience::cancel).thenCompose(_ -> paid);
     }
 
-    private CompletableFuture<Void> send(Need need, Encoded encoded, KeyRange keys) {
-        Feed feed = need.feed;
+    private CompletableFuture<Void> send(Target target, Encoded encoded, KeyRange keys) {
+        Feed feed = target.feed;
         SnapshotChunk message = encoded.message(keys)
                 .setShardId(feed.id().shardId())
                 .setBandId(feed.id().bandId())
                 .build();
         Feed.Advance advance = new Feed.Advance(keys, Feed.NOTHING, message.getAt());
         traffic.sent(message.getSerializedSize());
+        busyFeeds.add(feed);
+        busyPeers.add(target.peer);
         CompletableFuture<Void> answered = new CompletableFuture<>();
         context.environment()
                 .rpc()
-                .call(need.peer.address(), ForwardMethods.INSTALL, message, TIMEOUT)
+                .call(target.peer.address(), ForwardMethods.INSTALL, message, TIMEOUT)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         feed.bulkAnswered(advance);
-                        busy.remove(need.peer);
+                        release(target);
                     } else {
-                        LOG.debug("A snapshot for {} failed", need.peer.address(), failure);
+                        LOG.debug("A snapshot for {} failed", target.peer.address(), failure);
                         traffic.failures().increment();
-                        loop.schedule(REST_AFTER_FAILURE, () -> busy.remove(need.peer));
+                        loop.schedule(REST_AFTER_FAILURE, () -> release(target));
                     }
                     Futures.complete(answered);
                 });
         return answered;
+    }
+
+    private void release(Target target) {
+        busyFeeds.remove(target.feed);
+        busyPeers.remove(target.peer);
     }
 }

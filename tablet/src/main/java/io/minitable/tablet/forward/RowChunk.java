@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.rpc.PackedRows;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -46,17 +47,20 @@ record RowChunk(KeyRange keys, long at, List<StoredRow> rows, long bytes, long r
 
     /** The message for a part of the chunk's keys. */
     SnapshotChunk.Builder message(KeyRange part, Lineage lineage) {
-        SnapshotChunk.Builder message =
-                SnapshotChunk.newBuilder().setKeys(Messages.of(part)).setAt(at).setLineage(lineage);
-        for (StoredRow row : rows) {
-            Key key = row.key();
-            if (part.contains(key)) {
-                message.addRowsBuilder()
-                        .setKey(key.toByteString())
-                        .setCommitTimestamp(row.commitTimestamp())
-                        .setValue(UnsafeByteOperations.unsafeWrap(row.value()));
-            }
-        }
-        return message;
+        List<StoredRow> sent = part.equals(keys)
+                ? rows
+                : rows.stream().filter(row -> part.contains(row.key())).toList();
+        return PackedRows.pack(sent.stream().map(RowChunk::message).toList())
+                .setKeys(Messages.of(part))
+                .setAt(at)
+                .setLineage(lineage);
+    }
+
+    private static io.minitable.protocol.StoredRow message(StoredRow row) {
+        return io.minitable.protocol.StoredRow.newBuilder()
+                .setKey(row.key().toByteString())
+                .setCommitTimestamp(row.commitTimestamp())
+                .setValue(UnsafeByteOperations.unsafeWrap(row.value()))
+                .build();
     }
 }

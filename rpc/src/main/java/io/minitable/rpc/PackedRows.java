@@ -1,0 +1,81 @@
+package io.minitable.rpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.minitable.core.RowValue;
+import io.minitable.protocol.SnapshotChunk;
+import io.minitable.protocol.StoredRow;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.RandomAccess;
+
+/**
+ * The rows of a {@link SnapshotChunk}. They travel as one string of bytes, so a loop passes them on without looking at any,
+ * and each is parsed by the thread that gets it from this list.
+ */
+public final class PackedRows extends AbstractList<StoredRow> implements RandomAccess {
+    private final ByteString bytes;
+    private final int[] starts;
+    private final int[] lengths;
+
+    /** It takes time for each row. */
+    public PackedRows(SnapshotChunk chunk) {
+        this.bytes = chunk.getRows();
+        this.starts = new int[chunk.getRowCount()];
+        this.lengths = new int[starts.length];
+        CodedInputStream in = bytes.newCodedInput();
+        try {
+            for (int row = 0; row < starts.length; row++) {
+                lengths[row] = in.readUInt32();
+                starts[row] = in.getTotalBytesRead();
+                in.skipRawBytes(lengths[row]);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A chunk that has only its rows so far. */
+    public static SnapshotChunk.Builder pack(List<StoredRow> rows) {
+        int size = 0;
+        int mostCells = 0;
+        for (StoredRow row : rows) {
+            size += CodedOutputStream.computeMessageSizeNoTag(row);
+            mostCells = Math.max(mostCells, RowValue.cellCount(row.getValue()));
+        }
+        byte[] packed = new byte[size];
+        CodedOutputStream out = CodedOutputStream.newInstance(packed);
+        try {
+            for (StoredRow row : rows) {
+                out.writeMessageNoTag(row);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return SnapshotChunk.newBuilder()
+                .setRows(UnsafeByteOperations.unsafeWrap(packed))
+                .setRowCount(rows.size())
+                .setMostCells(mostCells);
+    }
+
+    @Override
+    public StoredRow get(int row) {
+        CodedInputStream in =
+                bytes.substring(starts[row], starts[row] + lengths[row]).newCodedInput();
+        in.enableAliasing(true);
+        try {
+            return StoredRow.parseFrom(in);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public int size() {
+        return starts.length;
+    }
+}
