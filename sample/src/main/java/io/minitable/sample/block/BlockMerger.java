@@ -1,5 +1,7 @@
 package io.minitable.sample.block;
 
+import java.util.stream.Stream;
+import com.google.common.collect.Comparators;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
@@ -16,17 +18,21 @@ public final class BlockMerger {
     private final ShardColumns shard;
     private final TableSchema schema;
     private final List<Slice> sources;
+    private final List<IntFunction<Key>> keys;
 
     /** The rows that one source gave to one new block. Both arrays rise. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Move(Block source, int[] from, int[] to) {}
 
-    private record Row(Key key, int source, int row, long weight) {}
+    private record Row(int source, int row, long weight) {}
+
+    private record Keyed(Key key, Row row) {}
 
     private BlockMerger(ShardColumns shard, List<Slice> sources) {
         this.shard = shard;
         this.schema = shard.schema();
         this.sources = sources;
+        this.keys = sources.stream().map(source -> source.block().keys()).toList();
     }
 
     /** Gives each new block, with where its rows came from. */
@@ -45,17 +51,34 @@ public final class BlockMerger {
         List<Row> rows = new ArrayList<>();
         for (int source = 0; source < sources.size(); source++) {
             Block block = sources.get(source).block();
-            IntFunction<Key> keys = block.keys();
             IntegerColumn weights = (IntegerColumn) block.column(Block.WEIGHT);
             List<Column> added = schema.columns()
                     .subList(block.storedColumns(), schema.columns().size());
             int addedWeight = BlockWriter.overheadBytes(added) / BlockWriter.WEIGHT_BYTES;
             for (int row : Bitmaps.rows(sources.get(source).rows())) {
-                rows.add(new Row(keys.apply(row), source, row, weights.get(row) + addedWeight));
+                rows.add(new Row(source, row, weights.get(row) + addedWeight));
             }
         }
-        rows.sort(Comparator.comparing(Row::key));
-        return rows;
+        return areInOrder()
+                ? rows
+                : rows.stream()
+                        .map(row -> new Keyed(keyOf(row), row))
+                        .sorted(Comparator.comparing(Keyed::key))
+                        .map(Keyed::row)
+                        .toList();
+    }
+
+    /** Whether each source's keys follow the last one's, as those of neighbours in the base do. */
+    private boolean areInOrder() {
+        return Comparators.isInOrder(
+                sources.stream()
+                        .flatMap(source -> Stream.of(source.block().firstKey(), source.block().lastKey()))
+                        .toList(),
+                Comparator.naturalOrder());
+    }
+
+    private Key keyOf(Row row) {
+        return keys.get(row.source).apply(row.row);
     }
 
     private List<Move> moves(List<Row> rows) {
@@ -77,7 +100,7 @@ public final class BlockMerger {
         var block = new BlockWriter(
                 shard,
                 schema,
-                rows.stream().map(Row::key).toList(),
+                row -> keyOf(rows.get(row)),
                 integers(Block.HASH, moves, rowCount).numbers,
                 integers(Block.COMMIT_TIMESTAMP, moves, rowCount).numbers,
                 rows.stream().mapToLong(Row::weight).toArray());

@@ -2,6 +2,7 @@ package io.minitable.sample.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import java.util.function.IntFunction;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -33,17 +34,17 @@ public final class BlockWriter {
     private int sizeBytes;
 
     /** Begins a block with the columns that every one has. */
-    BlockWriter(ShardColumns shard, TableSchema schema, List<Key> keys, long[] hashes, long[] commits, long[] weights) {
+    BlockWriter(ShardColumns shard, TableSchema schema, IntFunction<Key> keys, long[] hashes, long[] commits, long[] weights) {
         this.shard = shard;
         this.schema = schema;
         LongSummaryStatistics times = Arrays.stream(commits).summaryStatistics();
-        footer.setRowCount(keys.size())
+        footer.setRowCount(hashes.length)
                 .setWeight(Arrays.stream(weights).sum())
                 .setFirstCommit(times.getMin())
                 .setLastCommit(times.getMax())
-                .setLastKey(keys.getLast().toByteString());
-        for (int row = 0; row < keys.size(); row += Block.FENCE_ROWS) {
-            footer.addFences(keys.get(row).toByteString());
+                .setLastKey(keys.apply(hashes.length - 1).toByteString());
+        for (int row = 0; row < hashes.length; row += Block.FENCE_ROWS) {
+            footer.addFences(keys.apply(row).toByteString());
         }
         for (long[] numbers : List.of(VersionIndex.build(hashes, commits), weights, hashes, commits)) {
             addSection(IntegerColumn.encode(numbers, null, numbers.length), 0);

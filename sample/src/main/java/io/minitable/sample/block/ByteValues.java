@@ -33,15 +33,10 @@ public final class ByteValues {
             usedBytes = 0;
         }
         System.arraycopy(source, offset, chunk, usedBytes, length);
-        share(row, chunk, usedBytes, length);
-        usedBytes += length;
-    }
-
-    /** As {@link #set}, but with no copy, so the array must not change. */
-    void share(int row, byte[] source, int offset, int length) {
-        arrays[row] = source;
-        offsets[row] = offset;
+        arrays[row] = chunk;
+        offsets[row] = usedBytes;
         lengths[row] = length;
         Bitmaps.clear(nulls, row);
+        usedBytes += length;
     }
 }

@@ -29,7 +29,7 @@ sealed interface ColumnBuilder {
         return ColumnLayout.arrayOf(ColumnLayout.begin(rowCount, nulls, 0, number, number, 0));
     }
 
-    /** Sets a row from its {@link Cells cell}, in an array that does not change. */
+    /** Sets a row from its {@link Cells cell}. */
     void set(int row, byte[] source, int offset, int length);
 
     /** Sets each of the rows {@code to} as the row at the same place in {@code from}, which rise. */
@@ -106,7 +106,7 @@ sealed interface ColumnBuilder {
     record Strings(ByteValues values) implements ColumnBuilder {
         @Override
         public void set(int row, byte[] source, int offset, int length) {
-            values.share(row, source, offset, length);
+            values.set(row, source, offset, length);
         }
 
         @Override

@@ -16,20 +16,25 @@ public final class RowEncoder {
 
     private RowEncoder() {}
 
-    /** Gives blocks that together hold the rows, in order of key. */
-    public static void encode(ShardColumns shard, List<StoredRow> unsorted, Consumer<BlockWriter> blocks) {
-        TableSchema schema = shard.schema();
-        List<Row> rows = unsorted.stream()
+    /** Puts rows in order of key. */
+    public static List<StoredRow> sorted(List<StoredRow> rows) {
+        return rows.stream()
                 .map(row -> new Row(Key.from(row.getKey()), row))
                 .sorted(Comparator.comparing(Row::key))
+                .map(Row::stored)
                 .toList();
+    }
+
+    /**
+     * Gives blocks that together hold the rows, which are in order of key. It keeps no row while it reads the next, so a
+     * list that parses them on demand leaves the collector nothing to copy.
+     */
+    public static void encode(ShardColumns shard, List<StoredRow> rows, Consumer<BlockWriter> blocks) {
+        TableSchema schema = shard.schema();
         int overheadBytes = BlockWriter.overheadBytes(schema.columns());
         long[] weights = rows.stream()
                 .mapToLong(row -> Math.ceilDiv(
-                        overheadBytes
-                                + row.key.bytes().length
-                                + row.stored.getValue().size(),
-                        BlockWriter.WEIGHT_BYTES))
+                        overheadBytes + row.getKey().size() + row.getValue().size(), BlockWriter.WEIGHT_BYTES))
                 .toArray();
         int from = 0;
         for (int to : BlockWriter.ends(weights)) {
@@ -38,7 +43,7 @@ public final class RowEncoder {
         }
     }
 
-    private static BlockWriter block(ShardColumns shard, TableSchema schema, List<Row> rows, long[] weights) {
+    private static BlockWriter block(ShardColumns shard, TableSchema schema, List<StoredRow> rows, long[] weights) {
         List<ColumnBuilder> columns = schema.columns().stream()
                 .map(column -> ColumnBuilder.of(Form.of(column.type()), rows.size()))
                 .toList();
@@ -51,14 +56,20 @@ public final class RowEncoder {
                 .toArray(byte[][]::new);
         long[] hashes = new long[rows.size()];
         long[] commits = new long[rows.size()];
+        Key previous = Key.EMPTY;
         for (int row = 0; row < rows.size(); row++) {
-            Row next = rows.get(row);
-            hashes[row] = next.key.hash();
-            commits[row] = next.stored.getCommitTimestamp();
-            setKey(keyColumns, row, next.key.values(schema.keyTypes()));
-            setValue(valueColumns, defaults, row, next.stored.getValue().toByteArray());
+            StoredRow stored = rows.get(row);
+            Key key = Key.from(stored.getKey());
+            if (key.compareTo(previous) < 0) {
+                throw new IllegalArgumentException("the key " + key + " comes after " + previous);
+            }
+            previous = key;
+            hashes[row] = key.hash();
+            commits[row] = stored.getCommitTimestamp();
+            setKey(keyColumns, row, key.values(schema.keyTypes()));
+            setValue(valueColumns, defaults, row, stored.getValue().toByteArray());
         }
-        var block = new BlockWriter(shard, schema, rows.stream().map(Row::key).toList(), hashes, commits, weights);
+        var block = new BlockWriter(shard, schema, row -> Key.from(rows.get(row).getKey()), hashes, commits, weights);
         columns.forEach(block::add);
         return block.finish();
     }

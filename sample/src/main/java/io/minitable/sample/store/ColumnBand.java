@@ -139,7 +139,7 @@ final class ColumnBand {
                         .build())
                 .toList();
         List<Part> parts = new ArrayList<>(state.parts());
-        parts.addAll(encode(versions, false));
+        parts.addAll(encode(RowEncoder.sorted(versions), false));
         Deaths.record(changes, parts);
         publish(parts, state.floors());
     }

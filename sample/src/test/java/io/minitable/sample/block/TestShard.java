@@ -42,7 +42,7 @@ public final class TestShard {
                         .setCommitTimestamp(now)
                         .build())
                 .toList();
-        RowEncoder.encode(columns, stored, written -> {
+        RowEncoder.encode(columns, RowEncoder.sorted(stored), written -> {
             Block block = written.toBlock(Arena.ofAuto());
             entries.add(new BandBlocks.Entry(block, Visibility.of(Bitmaps.all(block.rowCount()))));
         });
