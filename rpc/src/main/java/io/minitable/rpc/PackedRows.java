@@ -1,9 +1,10 @@
 package io.minitable.rpc;
 
+import io.minitable.core.KeyRange;
+import io.minitable.core.Key;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.RowValue;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.StoredRow;
@@ -39,27 +40,47 @@ public final class PackedRows extends AbstractList<StoredRow> implements RandomA
         }
     }
 
-    /** A chunk that has only its rows so far. */
-    public static SnapshotChunk.Builder pack(List<StoredRow> rows) {
-        int size = 0;
-        int mostCells = 0;
-        for (StoredRow row : rows) {
-            size += CodedOutputStream.computeMessageSizeNoTag(row);
+    /** Packs rows as they come, so that none has to be kept or fetched from memory again. */
+    public static final class Packer {
+        private final ByteString.Output bytes = ByteString.newOutput();
+        private final CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+        private int rowCount;
+        private int mostCells;
+
+        public void add(StoredRow row) {
+            rowCount++;
             mostCells = Math.max(mostCells, RowValue.cellCount(row.getValue()));
-        }
-        byte[] packed = new byte[size];
-        CodedOutputStream out = CodedOutputStream.newInstance(packed);
-        try {
-            for (StoredRow row : rows) {
+            try {
                 out.writeMessageNoTag(row);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
-        return SnapshotChunk.newBuilder()
-                .setRows(UnsafeByteOperations.unsafeWrap(packed))
-                .setRowCount(rows.size())
-                .setMostCells(mostCells);
+
+        /** A chunk that has only its rows so far. */
+        public SnapshotChunk.Builder chunk() {
+            try {
+                out.flush();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return SnapshotChunk.newBuilder()
+                    .setRows(bytes.toByteString())
+                    .setRowCount(rowCount)
+                    .setMostCells(mostCells);
+        }
+    }
+
+    /** A chunk that has only these rows so far. */
+    public static SnapshotChunk.Builder pack(Iterable<StoredRow> rows) {
+        var packer = new Packer();
+        rows.forEach(packer::add);
+        return packer.chunk();
+    }
+
+    /** The rows of some of the chunk's keys. */
+    public List<StoredRow> within(KeyRange keys) {
+        return stream().filter(row -> keys.contains(Key.from(row.getKey()))).toList();
     }
 
     @Override

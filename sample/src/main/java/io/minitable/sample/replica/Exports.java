@@ -61,8 +61,8 @@ final class Exports {
 
     private CompletableFuture<ExportReply> export(ExportRequest request) {
         ShardReplica replica = replicas.find(request.getShardId());
-        if (replica == null || !replica.isWhole()) {
-            throw SqlState.UNAVAILABLE.error("sample shard " + request.getShardId() + " is not whole here");
+        if (replica == null) {
+            throw SqlState.UNAVAILABLE.error("sample shard " + request.getShardId() + " is not here");
         }
         if (openFiles() >= MAX_FILES) {
             throw SqlState.OVERLOADED.error("too many replicas are being copied from this server");

@@ -261,13 +261,8 @@ final class OpenReplica {
 
     private record Wanted(SnapshotChunk chunk, KeyRange keys) {
         Snapshot snapshot() {
-            if (keys.equals(Messages.range(chunk.getKeys()))) {
-                return new Snapshot(keys, chunk.getAt(), new PackedRows(chunk));
-            }
-            List<StoredRow> rows = new PackedRows(chunk).stream()
-                    .filter(row -> keys.contains(Key.from(row.getKey())))
-                    .toList();
-            return new Snapshot(keys, chunk.getAt(), rows);
+            var rows = new PackedRows(chunk);
+            return new Snapshot(keys, chunk.getAt(), keys.equals(Messages.range(chunk.getKeys())) ? rows : rows.within(keys));
         }
     }
 

@@ -76,14 +76,7 @@ final class Backfill {
     private record Need(Target target, Feed.Source source, KeyRange keys) {}
 
     /** A chunk from the start of these keys, which is being read. */
-    private record Reading(KeyRange keys, CompletableFuture<Encoded> chunk) {}
-
-    /** A chunk with its message, which is made on the reader's thread so that writes need not wait. */
-    private record Encoded(RowChunk chunk, SnapshotChunk whole) {
-        SnapshotChunk.Builder message(KeyRange part) {
-            return part.equals(chunk.keys()) ? whole.toBuilder() : chunk.message(part, whole.getLineage());
-        }
-    }
+    private record Reading(KeyRange keys, Lineage lineage, CompletableFuture<RowChunk> chunk) {}
 
     Backfill(ForwardContext context, Supplier<Collection<Peer>> peers, Throttle throttle) {
         this.context = context;
@@ -155,12 +148,12 @@ final class Backfill {
         Feed feed = first.target.feed;
         Reading reading = ahead != null && ahead.keys.equals(first.keys) ? ahead : read(feed, first.source, first.keys);
         reading.chunk
-                .thenCompose(encoded -> {
+                .thenCompose(chunk -> {
                     Optional<Reading> next = first.keys
-                            .after(encoded.chunk.keys())
+                            .after(chunk.keys())
                             .filter(_ -> chunksLeft > 1)
                             .flatMap(rest -> readAhead(feed, rest));
-                    return share(scan, encoded).thenApply(_ -> next);
+                    return share(scan, chunk, reading.lineage).thenApply(_ -> next);
                 })
                 .whenComplete((next, failure) -> loop.execute(() -> {
                     if (failure != null) {
@@ -185,11 +178,9 @@ final class Backfill {
 
     private Reading read(Feed feed, Feed.Source source, KeyRange keys) {
         TabletView view = source.tablet().view();
-        Lineage lineage = source.tablet().lineage();
-        return new Reading(keys, reader.call(() -> {
+        return new Reading(keys, source.tablet().lineage(), reader.call(() -> {
             try (view) {
-                RowChunk chunk = RowChunk.read(view, keys, feed.hashes(), context.messageBytes());
-                return new Encoded(chunk, chunk.message(chunk.keys(), lineage).build());
+                return RowChunk.read(view, keys, feed.hashes(), context.messageBytes());
             }
         }));
     }
@@ -201,8 +192,7 @@ final class Backfill {
     }
 
     /** Completes when the next chunk may be sent. */
-    private CompletableFuture<Void> share(Scan scan, Encoded encoded) {
-        RowChunk chunk = encoded.chunk;
+    private CompletableFuture<Void> share(Scan scan, RowChunk chunk, Lineage lineage) {
         rowsRead.increment((double) chunk.rowsRead());
         CompletableFuture<Void> paid = throttle.pay(chunk.bytesRead());
         List<CompletableFuture<Void>> sent = new ArrayList<>();
@@ -211,16 +201,16 @@ final class Backfill {
                     .flatMap(source -> target.feed.needingSnapshot(source).stream())
                     .flatMap(keys -> keys.intersection(chunk.keys()).stream())
                     .findFirst()
-                    .ifPresent(shared -> sent.add(send(target, encoded, shared)));
+                    .ifPresent(shared -> sent.add(send(target, shared, chunk.message(shared, lineage))));
         }
         CompletableFuture<Void> waited = CompletableFuture.allOf(sent.toArray(new CompletableFuture<?>[0]));
         Loop.Timer patience = loop.schedule(PATIENCE, () -> Futures.complete(waited));
         return waited.thenRun(patience::cancel).thenCompose(_ -> paid);
     }
 
-    private CompletableFuture<Void> send(Target target, Encoded encoded, KeyRange keys) {
+    private CompletableFuture<Void> send(Target target, KeyRange keys, SnapshotChunk.Builder rows) {
         Feed feed = target.feed;
-        SnapshotChunk message = encoded.message(keys)
+        SnapshotChunk message = rows
                 .setShardId(feed.id().shardId())
                 .setBandId(feed.id().bandId())
                 .build();

@@ -1,6 +1,5 @@
 package io.minitable.tablet.forward;
 
-import io.minitable.rpc.PackedRows;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -8,52 +7,39 @@ import io.minitable.core.KeyRange;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.PackedRows;
+import io.minitable.tablet.api.Change;
+import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * All the rows of some keys and one band, as of one timestamp.
  *
+ * @param packed a message with nothing but the rows
  * @param rowsRead how many stored rows were read to find them
  */
-record RowChunk(KeyRange keys, long at, List<StoredRow> rows, long bytes, long rowsRead) {
+record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long rowsRead) {
     /** Ends a chunk of a thin band, whose rows are few but far apart. */
     private static final long MAX_ROWS_READ = 50_000;
 
     /** Reads from the start of the keys until the chunk is full. It blocks. */
     static RowChunk read(TabletView view, KeyRange keys, HashBand hashes, int maxBytes) {
-        List<StoredRow> rows = new ArrayList<>();
+        var rows = new PackedRows.Packer();
         long bytes = 0;
         try (RowCursor cursor = view.rows(keys, hashes)) {
-            for (StoredRow row = cursor.next(); row != null; row = cursor.next()) {
-                if (!rows.isEmpty() && (bytes >= maxBytes || cursor.rowsRead() >= MAX_ROWS_READ)) {
-                    return new RowChunk(
-                            new KeyRange(keys.start(), row.key()), view.at(), rows, bytes, cursor.rowsRead());
-                }
-                rows.add(row);
+            StoredRow row = cursor.next();
+            while (row != null && (bytes == 0 || (bytes < maxBytes && cursor.rowsRead() < MAX_ROWS_READ))) {
+                rows.add(message(row));
                 bytes += row.key().bytes().length + row.value().length + Long.BYTES;
+                row = cursor.next();
             }
-            return new RowChunk(keys, view.at(), rows, bytes, cursor.rowsRead());
+            KeyRange reached = row == null ? keys : new KeyRange(keys.start(), row.key());
+            return new RowChunk(reached, view.at(), rows.chunk().build(), bytes, cursor.rowsRead());
         }
-    }
-
-    /** About how much was read from the store, taking the rows passed over to be like those kept. */
-    long bytesRead() {
-        return rows.isEmpty() ? 0 : bytes / rows.size() * Math.max(rowsRead, rows.size());
-    }
-
-    /** The message for a part of the chunk's keys. */
-    SnapshotChunk.Builder message(KeyRange part, Lineage lineage) {
-        List<StoredRow> sent = part.equals(keys)
-                ? rows
-                : rows.stream().filter(row -> part.contains(row.key())).toList();
-        return PackedRows.pack(sent.stream().map(RowChunk::message).toList())
-                .setKeys(Messages.of(part))
-                .setAt(at)
-                .setLineage(lineage);
     }
 
     private static io.minitable.protocol.StoredRow message(StoredRow row) {
@@ -62,5 +48,32 @@ record RowChunk(KeyRange keys, long at, List<StoredRow> rows, long bytes, long r
                 .setCommitTimestamp(row.commitTimestamp())
                 .setValue(UnsafeByteOperations.unsafeWrap(row.value()))
                 .build();
+    }
+
+    /** The chunk as it was before some changes, which end at its timestamp. */
+    RowChunk undo(Changes since) {
+        SortedMap<Key, io.minitable.protocol.StoredRow> rows = new TreeMap<>();
+        new PackedRows(packed).forEach(row -> rows.put(Key.from(row.getKey()), row));
+        for (Change change : since.changes().reversed()) {
+            if (change.before() == null) {
+                rows.remove(change.key());
+            } else {
+                rows.put(change.key(), message(change.before()));
+            }
+        }
+        return new RowChunk(keys, since.from(), PackedRows.pack(rows.values()).build(), bytes, rowsRead);
+    }
+
+    /** About how much was read from the store, taking the rows passed over to be like those kept. */
+    long bytesRead() {
+        int rows = packed.getRowCount();
+        return rows == 0 ? 0 : bytes / rows * Math.max(rowsRead, rows);
+    }
+
+    /** The message for a part of the chunk's keys. For all of them it takes no time. */
+    SnapshotChunk.Builder message(KeyRange part, Lineage lineage) {
+        SnapshotChunk.Builder rows =
+                part.equals(keys) ? packed.toBuilder() : PackedRows.pack(new PackedRows(packed).within(part));
+        return rows.setKeys(Messages.of(part)).setAt(at).setLineage(lineage);
     }
 }

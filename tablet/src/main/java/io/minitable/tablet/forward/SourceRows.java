@@ -61,23 +61,10 @@ final class SourceRows {
             RowChunk chunk = RowChunk.read(view, keys, hashes, maxBytes);
             if (at < view.at()) {
                 Changes since = view.changes(chunk.keys(), hashes, at, maxBytes);
-                chunk = since.to() == view.at() ? undo(chunk, since) : chunk;
+                chunk = since.to() == view.at() ? chunk.undo(since) : chunk;
             }
             traffic.sent(chunk.bytes());
             return chunk.message(chunk.keys(), lineage).build();
         }
-    }
-
-    private static RowChunk undo(RowChunk chunk, Changes since) {
-        SortedMap<Key, StoredRow> rows = new TreeMap<>();
-        chunk.rows().forEach(row -> rows.put(row.key(), row));
-        for (Change change : since.changes().reversed()) {
-            if (change.before() == null) {
-                rows.remove(change.key());
-            } else {
-                rows.put(change.key(), change.before());
-            }
-        }
-        return new RowChunk(chunk.keys(), since.from(), List.copyOf(rows.values()), chunk.bytes(), chunk.rowsRead());
     }
 }
