@@ -101,7 +101,7 @@ final class ChurningPages {
         var change = RowChange.newBuilder().setKey(key(number).toByteString()).setTimestamp(timestamp);
         long before = committed[number];
         if (before != ABSENT) {
-            change.setBefore(SCHEMA.valueOf(row(number, before))).setBeforeTimestamp(before);
+            change.setBeforeTimestamp(before);
         }
         committed[number] = kind >= 85 && before != ABSENT ? ABSENT : timestamp;
         if (committed[number] != ABSENT) {

@@ -58,8 +58,8 @@ final class MemoryBase {
             Key key = Key.from(change.getKey());
             Long floor = floors.get(key);
             if (floor != null && floor < change.getTimestamp() && change.getTimestamp() <= cut) {
-                if (change.hasBefore()) {
-                    add(new Version(key, change.getBeforeTimestamp(), change.getBefore()), -1);
+                if (change.hasBeforeTimestamp()) {
+                    add(new Version(key, change.getBeforeTimestamp(), ByteString.EMPTY), -1);
                 }
                 if (change.hasAfter()) {
                     add(new Version(key, change.getTimestamp(), change.getAfter()), 1);

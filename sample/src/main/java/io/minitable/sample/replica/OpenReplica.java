@@ -200,7 +200,6 @@ final class OpenReplica {
             return false;
         }
         for (RowChange change : band.getChangesList()) {
-            // A row before is one that this replica has already taken.
             if (!fits(change.getAfter())) {
                 return false;
             }

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * removes them only once they are applied, so a reader that finds none knows that the blocks are complete.
  */
 final class ChangeQueue {
-    private static final long FULL_BATCH_BYTES = 16 << 20;
+    static final long FULL_BATCH_BYTES = 16 << 20;
 
     /** About what the objects of a change take. */
     private static final int CHANGE_OVERHEAD_BYTES = 150;
@@ -35,7 +35,6 @@ final class ChangeQueue {
             earliest = Math.min(earliest, change.getTimestamp());
             size += CHANGE_OVERHEAD_BYTES
                     + (long) change.getKey().size()
-                    + change.getBefore().size()
                     + change.getAfter().size();
         }
         bytes.addAndGet(size);

@@ -28,8 +28,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ColumnBand {
     private static final int MIN_SHARE_ROWS = 2048;
 
+    /** Fewer changes are applied by one thread, so that a query that needs them never waits for a background one. */
+    private static final int MIN_BACKLOG = 8192;
+
     private final ShardColumns columns;
     private final BlockFiles files;
+    private final Helpers helpers;
     private final KeyRangeMap<Long> savedFrontiers;
     private final ChangeQueue queue = new ChangeQueue();
 
@@ -42,9 +46,10 @@ final class ColumnBand {
 
     private record Rewritten(StoredBlock stored, List<BlockMerger.Move> moves) {}
 
-    ColumnBand(ShardColumns columns, BlockFiles files, BandState state, KeyRangeMap<Long> savedFrontiers) {
+    ColumnBand(ShardColumns columns, BlockFiles files, Helpers helpers, BandState state, KeyRangeMap<Long> savedFrontiers) {
         this.columns = columns;
         this.files = files;
+        this.helpers = helpers;
         this.state = state;
         this.savedFrontiers = savedFrontiers;
         this.rowCount = new AtomicLong(state.aliveRows());
@@ -66,6 +71,11 @@ final class ColumnBand {
         return queue.bytes();
     }
 
+    /** Whether many more changes are queued than come between two turns of the upkeep. */
+    boolean isBehind() {
+        return queue.bytes() >= ChangeQueue.FULL_BATCH_BYTES / 2;
+    }
+
     /** Whether a snapshot has come since the last fold, so that more may follow. */
     boolean isFilling() {
         return filling;
@@ -80,7 +90,7 @@ final class ColumnBand {
     private static long growth(List<RowChange> changes) {
         long rows = 0;
         for (RowChange change : changes) {
-            rows += (change.hasAfter() ? 1 : 0) - (change.hasBefore() ? 1 : 0);
+            rows += (change.hasAfter() ? 1 : 0) - (change.hasBeforeTimestamp() ? 1 : 0);
         }
         return rows;
     }
@@ -130,6 +140,19 @@ final class ColumnBand {
     }
 
     private void apply(List<RowChange> changes) {
+        List<List<RowChange>> shares = Lists.partition(changes, changes.size() < MIN_BACKLOG ? changes.size() : shareSize(changes.size()));
+        List<Part> parts = new ArrayList<>(state.parts());
+        helpers.map(shares, this::encodeVersions).forEach(parts::addAll);
+        Deaths.record(shares, parts, helpers);
+        publish(parts, state.floors());
+    }
+
+    /** How many rows each thread takes. */
+    private int shareSize(int rows) {
+        return Math.max(MIN_SHARE_ROWS, Math.ceilDiv(rows, helpers.threads() + 1));
+    }
+
+    private List<Part> encodeVersions(List<RowChange> changes) {
         List<StoredRow> versions = changes.stream()
                 .filter(RowChange::hasAfter)
                 .map(change -> StoredRow.newBuilder()
@@ -138,10 +161,7 @@ final class ColumnBand {
                         .setCommitTimestamp(change.getTimestamp())
                         .build())
                 .toList();
-        List<Part> parts = new ArrayList<>(state.parts());
-        parts.addAll(encode(RowEncoder.sorted(versions), false));
-        Deaths.record(changes, parts);
-        publish(parts, state.floors());
+        return encode(RowEncoder.sorted(versions), false);
     }
 
     private List<Part> encode(List<StoredRow> rows, boolean inBase) {
@@ -160,10 +180,10 @@ final class ColumnBand {
         }
     }
 
-    void replace(List<Snapshot> snapshots, Helpers helpers) {
+    void replace(List<Snapshot> snapshots) {
         filling = true;
         List<Part> added = new ArrayList<>();
-        helpers.map(shares(snapshots, helpers.threads() + 1), rows -> encode(rows, true))
+        helpers.map(shares(snapshots), rows -> encode(rows, true))
                 .forEach(added::addAll);
         synchronized (this) {
             applyUpTo(snapshots.stream().mapToLong(Snapshot::at).max().orElse(Long.MIN_VALUE));
@@ -181,9 +201,8 @@ final class ColumnBand {
     }
 
     /** Cuts the rows into a share for each thread, where there are fewer snapshots than threads. */
-    private static List<List<StoredRow>> shares(List<Snapshot> snapshots, int threads) {
-        int rows = snapshots.stream().mapToInt(each -> each.rows().size()).sum();
-        int size = Math.max(MIN_SHARE_ROWS, Math.ceilDiv(rows, threads));
+    private List<List<StoredRow>> shares(List<Snapshot> snapshots) {
+        int size = shareSize(snapshots.stream().mapToInt(each -> each.rows().size()).sum());
         return snapshots.stream()
                 .flatMap(snapshot -> Lists.partition(snapshot.rows(), size).stream())
                 .toList();

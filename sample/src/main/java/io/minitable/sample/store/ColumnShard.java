@@ -84,7 +84,7 @@ public final class ColumnShard implements ShardStore {
         try {
             for (BandCheckpoint band :
                     manifest.isEmpty() ? List.<BandCheckpoint>of() : checkpoints.load(manifest.get(), memory)) {
-                bands.put(band.id(), new ColumnBand(columns, files, band.state(), band.frontiers()));
+                bands.put(band.id(), new ColumnBand(columns, files, helpers, band.state(), band.frontiers()));
             }
         } catch (IOException e) {
             files.close();
@@ -212,7 +212,7 @@ public final class ColumnShard implements ShardStore {
         bands.computeIfAbsent(
                 bandId,
                 _ -> new ColumnBand(
-                        columns, files, BandState.of(hashes, new KeyRangeMap<>(), List.of()), new KeyRangeMap<>()));
+                        columns, files, helpers, BandState.of(hashes, new KeyRangeMap<>(), List.of()), new KeyRangeMap<>()));
     }
 
     @Override
@@ -248,7 +248,7 @@ public final class ColumnShard implements ShardStore {
     @Override
     public void replace(long bandId, List<Snapshot> snapshots) {
         ColumnBand band = band(bandId);
-        write(() -> band.replace(snapshots, helpers));
+        write(() -> band.replace(snapshots));
         snapshots.forEach(snapshot -> unsavedRows.addAndGet(snapshot.rows().size() / BULK_ROWS_FOR_A_CHANGE));
     }
 

@@ -21,10 +21,19 @@ final class Deaths {
     private Deaths() {}
 
     /** Gives the parts the deaths that the changes cause. It fails with XX001 unless each matches one living row. */
-    static void record(List<RowChange> changes, List<Part> parts) {
+    static void record(List<List<RowChange>> shares, List<Part> parts, Helpers helpers) {
+        for (List<Sought> share : helpers.map(shares, changes -> find(changes, parts))) {
+            for (Sought each : share) {
+                Place place = theOne(each, parts);
+                parts.set(place.part, parts.get(place.part).withDeath(place.row, each.change.getTimestamp()));
+            }
+        }
+    }
+
+    private static List<Sought> find(List<RowChange> changes, List<Part> parts) {
         List<Sought> sought = new ArrayList<>();
         for (RowChange change : changes) {
-            if (change.hasBefore()) {
+            if (change.hasBeforeTimestamp()) {
                 Key key = Key.from(change.getKey());
                 sought.add(new Sought(key, key.hash(), change, new ArrayList<>(1)));
             }
@@ -39,10 +48,7 @@ final class Deaths {
                     index,
                     sought.subList(from, keysBefore(keys, block.lastKey().successor())));
         }
-        for (Sought each : sought) {
-            Place place = theOne(each, parts);
-            parts.set(place.part, parts.get(place.part).withDeath(place.row, each.change.getTimestamp()));
-        }
+        return sought;
     }
 
     private static int keysBefore(List<Key> keys, Key bound) {

@@ -32,12 +32,14 @@ final class Upkeep {
         mayHaveWaste.set(true);
     }
 
-    /** Gives whether a batch was not enough to empty the queues. */
+    /** Gives whether a batch was not enough to empty the queues. Merges wait while a band is behind. */
     boolean applySome() {
         boolean more = false;
         for (ColumnBand band : bands) {
             more |= band.applySome();
-            Compaction.ofShortChanges(band.state()).ifPresent(band::rewrite);
+            if (!band.isBehind()) {
+                Compaction.ofShortChanges(band.state()).ifPresent(band::rewrite);
+            }
         }
         return more;
     }

@@ -120,7 +120,7 @@ final class SourceModel {
                 var change = RowChange.newBuilder().setKey(key.toByteString()).setTimestamp(timestamp);
                 Map.Entry<Long, Optional<ByteString>> before = versions.get(key).lowerEntry(timestamp);
                 if (before != null && before.getValue().isPresent()) {
-                    change.setBefore(before.getValue().get()).setBeforeTimestamp(before.getKey());
+                    change.setBeforeTimestamp(before.getKey());
                 }
                 after.ifPresent(change::setAfter);
                 changes.add(change.build());

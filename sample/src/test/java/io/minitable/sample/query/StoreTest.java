@@ -106,7 +106,6 @@ class StoreTest {
                 .getFirst();
         var delete = RowChange.newBuilder()
                 .setKey(row.getKey())
-                .setBefore(row.getValue())
                 .setBeforeTimestamp(row.getCommitTimestamp() - 1)
                 .setTimestamp(source.now() + 1);
         replica.shard.append(0, List.of(delete.build()));
@@ -171,7 +170,6 @@ class StoreTest {
                 0,
                 List.of(
                         change(2, 12)
-                                .setBefore(stored(2).getValue())
                                 .setBeforeTimestamp(5)
                                 .build(),
                         change(4, 12).setAfter(stored(4).getValue()).build()));

@@ -119,7 +119,6 @@ class LargeFoldTest {
         return RowChange.newBuilder()
                 .setKey(Key.of(key).toByteString())
                 .setTimestamp(at)
-                .setBefore(VALUE)
                 .setBeforeTimestamp(1)
                 .setAfter(VALUE)
                 .build();

@@ -413,7 +413,6 @@ class SampleServerTest {
         RowChange.Builder change = RowChange.newBuilder()
                 .setKey(before.getKey())
                 .setTimestamp(seconds(at))
-                .setBefore(before.getValue())
                 .setBeforeTimestamp(before.getCommitTimestamp());
         return (after == null ? change : change.setAfter(value(after))).build();
     }

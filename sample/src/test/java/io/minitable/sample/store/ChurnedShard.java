@@ -89,7 +89,7 @@ final class ChurnedShard implements AutoCloseable {
             var change =
                     RowChange.newBuilder().setKey(Key.of(key).toByteString()).setTimestamp(now);
             if (commits[key] != ABSENT) {
-                change.setBefore(SCHEMA.valueOf(row(key, commits[key]))).setBeforeTimestamp(commits[key]);
+                change.setBeforeTimestamp(commits[key]);
             }
             commits[key] = commits[key] != ABSENT && random.nextInt(10) == 0 ? ABSENT : now;
             changes.add((commits[key] == ABSENT ? change : change.setAfter(SCHEMA.valueOf(row(key, now)))).build());

@@ -58,8 +58,7 @@ final class DeliveryDraft {
         RowChange.Builder message =
                 RowChange.newBuilder().setKey(change.key().toByteString()).setTimestamp(change.timestamp());
         if (change.before() != null) {
-            message.setBefore(UnsafeByteOperations.unsafeWrap(change.before().value()))
-                    .setBeforeTimestamp(change.before().commitTimestamp());
+            message.setBeforeTimestamp(change.before().commitTimestamp());
         }
         if (change.after() != null) {
             message.setAfter(UnsafeByteOperations.unsafeWrap(change.after().value()));
