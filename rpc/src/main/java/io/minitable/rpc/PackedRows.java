@@ -1,10 +1,10 @@
 package io.minitable.rpc;
 
-import io.minitable.core.KeyRange;
-import io.minitable.core.Key;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.core.RowValue;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.StoredRow;

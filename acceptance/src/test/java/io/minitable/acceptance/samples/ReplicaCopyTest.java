@@ -34,7 +34,8 @@ class ReplicaCopyTest {
             cluster.execute("ALTER TABLE pages ADD COLUMN hits integer DEFAULT 3");
             cluster.restart();
             awaitCopies(wiped, 1);
-            cluster.execute("UPDATE pages SET hits = 4 WHERE id % 4 = 0", "CALL minitable.split_shard('pages', '7000')");
+            cluster.execute(
+                    "UPDATE pages SET hits = 4 WHERE id % 4 = 0", "CALL minitable.split_shard('pages', '7000')");
             awaitCopies(wiped, 3);
             await().atMost(TestCluster.PATIENCE)
                     .until(() -> cluster.query("SELECT state FROM minitable.shards")

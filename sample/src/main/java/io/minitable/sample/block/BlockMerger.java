@@ -1,6 +1,5 @@
 package io.minitable.sample.block;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Comparators;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies rows of some blocks into new ones, in order of key and a column at a time. */
@@ -72,7 +72,8 @@ public final class BlockMerger {
     private boolean areInOrder() {
         return Comparators.isInOrder(
                 sources.stream()
-                        .flatMap(source -> Stream.of(source.block().firstKey(), source.block().lastKey()))
+                        .flatMap(source -> Stream.of(
+                                source.block().firstKey(), source.block().lastKey()))
                         .toList(),
                 Comparator.naturalOrder());
     }

@@ -2,7 +2,6 @@ package io.minitable.sample.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import java.util.function.IntFunction;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a new block, as its columns are added in order. The block holds its {@link Dictionaries} from then on. */
@@ -34,7 +34,13 @@ public final class BlockWriter {
     private int sizeBytes;
 
     /** Begins a block with the columns that every one has. */
-    BlockWriter(ShardColumns shard, TableSchema schema, IntFunction<Key> keys, long[] hashes, long[] commits, long[] weights) {
+    BlockWriter(
+            ShardColumns shard,
+            TableSchema schema,
+            IntFunction<Key> keys,
+            long[] hashes,
+            long[] commits,
+            long[] weights) {
         this.shard = shard;
         this.schema = schema;
         LongSummaryStatistics times = Arrays.stream(commits).summaryStatistics();

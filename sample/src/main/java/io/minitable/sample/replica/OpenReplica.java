@@ -2,10 +2,8 @@ package io.minitable.sample.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.rpc.PackedRows;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
-import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.MinitableException;
@@ -17,9 +15,9 @@ import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.Segment;
 import io.minitable.protocol.SnapshotChunk;
-import io.minitable.protocol.StoredRow;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.PackedRows;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sample.replica.ShardStore.Snapshot;
@@ -261,7 +259,8 @@ final class OpenReplica {
     private record Wanted(SnapshotChunk chunk, KeyRange keys) {
         Snapshot snapshot() {
             var rows = new PackedRows(chunk);
-            return new Snapshot(keys, chunk.getAt(), keys.equals(Messages.range(chunk.getKeys())) ? rows : rows.within(keys));
+            return new Snapshot(
+                    keys, chunk.getAt(), keys.equals(Messages.range(chunk.getKeys())) ? rows : rows.within(keys));
         }
     }
 

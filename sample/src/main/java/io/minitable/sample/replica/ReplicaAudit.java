@@ -1,13 +1,11 @@
 package io.minitable.sample.replica;
 
-import io.minitable.protocol.StoredRow;
-import io.minitable.core.TableSchema;
-import io.minitable.rpc.PackedRows;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.AuditCount;
 import io.minitable.protocol.AuditReply;
 import io.minitable.protocol.AuditRequest;
@@ -15,11 +13,13 @@ import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.SourceRowsRequest;
+import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Backoff;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.PackedRows;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.ControllerChannel;
@@ -168,7 +168,12 @@ final class ReplicaAudit {
                         // If the band was dropped meanwhile, that explains whatever the scan threw.
                         pin.verify();
                     }
-                    return new Compared(chunk, rows.stream().map(row -> Key.from(row.getKey()).hash()).toList(), comparison.mismatches());
+                    return new Compared(
+                            chunk,
+                            rows.stream()
+                                    .map(row -> Key.from(row.getKey()).hash())
+                                    .toList(),
+                            comparison.mismatches());
                 }
             });
         });

@@ -46,7 +46,12 @@ final class ColumnBand {
 
     private record Rewritten(StoredBlock stored, List<BlockMerger.Move> moves) {}
 
-    ColumnBand(ShardColumns columns, BlockFiles files, Helpers helpers, BandState state, KeyRangeMap<Long> savedFrontiers) {
+    ColumnBand(
+            ShardColumns columns,
+            BlockFiles files,
+            Helpers helpers,
+            BandState state,
+            KeyRangeMap<Long> savedFrontiers) {
         this.columns = columns;
         this.files = files;
         this.helpers = helpers;
@@ -140,7 +145,8 @@ final class ColumnBand {
     }
 
     private void apply(List<RowChange> changes) {
-        List<List<RowChange>> shares = Lists.partition(changes, changes.size() < MIN_BACKLOG ? changes.size() : shareSize(changes.size()));
+        List<List<RowChange>> shares =
+                Lists.partition(changes, changes.size() < MIN_BACKLOG ? changes.size() : shareSize(changes.size()));
         List<Part> parts = new ArrayList<>(state.parts());
         helpers.map(shares, this::encodeVersions).forEach(parts::addAll);
         Deaths.record(shares, parts, helpers);
@@ -183,8 +189,7 @@ final class ColumnBand {
     void replace(List<Snapshot> snapshots) {
         filling = true;
         List<Part> added = new ArrayList<>();
-        helpers.map(shares(snapshots), rows -> encode(rows, true))
-                .forEach(added::addAll);
+        helpers.map(shares(snapshots), rows -> encode(rows, true)).forEach(added::addAll);
         synchronized (this) {
             applyUpTo(snapshots.stream().mapToLong(Snapshot::at).max().orElse(Long.MIN_VALUE));
             long aliveBefore = state.aliveRows();
@@ -202,7 +207,8 @@ final class ColumnBand {
 
     /** Cuts the rows into a share for each thread, where there are fewer snapshots than threads. */
     private List<List<StoredRow>> shares(List<Snapshot> snapshots) {
-        int size = shareSize(snapshots.stream().mapToInt(each -> each.rows().size()).sum());
+        int size = shareSize(
+                snapshots.stream().mapToInt(each -> each.rows().size()).sum());
         return snapshots.stream()
                 .flatMap(snapshot -> Lists.partition(snapshot.rows(), size).stream())
                 .toList();

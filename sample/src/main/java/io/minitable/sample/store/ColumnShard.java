@@ -212,7 +212,11 @@ public final class ColumnShard implements ShardStore {
         bands.computeIfAbsent(
                 bandId,
                 _ -> new ColumnBand(
-                        columns, files, helpers, BandState.of(hashes, new KeyRangeMap<>(), List.of()), new KeyRangeMap<>()));
+                        columns,
+                        files,
+                        helpers,
+                        BandState.of(hashes, new KeyRangeMap<>(), List.of()),
+                        new KeyRangeMap<>()));
     }
 
     @Override

@@ -169,9 +169,7 @@ class StoreTest {
         store.append(
                 0,
                 List.of(
-                        change(2, 12)
-                                .setBeforeTimestamp(5)
-                                .build(),
+                        change(2, 12).setBeforeTimestamp(5).build(),
                         change(4, 12).setAfter(stored(4).getValue()).build()));
 
         List<StoredRow> rows = new ArrayList<>();

@@ -3,7 +3,6 @@ package io.minitable.sample.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.rpc.PackedRows;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -35,6 +34,7 @@ import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.PackedRows;
 import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.rpc.methods.KeeperMethods;

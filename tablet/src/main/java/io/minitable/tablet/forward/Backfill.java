@@ -95,7 +95,8 @@ final class Backfill {
             for (Feed feed : peer.feeds()) {
                 var target = new Target(peer, feed);
                 if (firstNeed(target).isPresent()) {
-                    wanted.computeIfAbsent(new Scan(feed.id().bandId(), feed.id().tabletId()), _ -> new ArrayList<>())
+                    wanted.computeIfAbsent(
+                                    new Scan(feed.id().bandId(), feed.id().tabletId()), _ -> new ArrayList<>())
                             .add(target);
                 }
             }
@@ -141,7 +142,10 @@ final class Backfill {
 
     /** Begins the scan's next chunk, and says whether any replica can take one now. */
     private boolean step(Scan scan, int chunksLeft, @Nullable Reading ahead) {
-        Need first = ready(scan).flatMap(target -> firstNeed(target).stream()).findFirst().orElse(null);
+        Need first = ready(scan)
+                .flatMap(target -> firstNeed(target).stream())
+                .findFirst()
+                .orElse(null);
         if (first == null) {
             return false;
         }
@@ -210,8 +214,7 @@ final class Backfill {
 
     private CompletableFuture<Void> send(Target target, KeyRange keys, SnapshotChunk.Builder rows) {
         Feed feed = target.feed;
-        SnapshotChunk message = rows
-                .setShardId(feed.id().shardId())
+        SnapshotChunk message = rows.setShardId(feed.id().shardId())
                 .setBandId(feed.id().bandId())
                 .build();
         Feed.Advance advance = new Feed.Advance(keys, Feed.NOTHING, message.getAt());

@@ -1,21 +1,15 @@
 package io.minitable.tablet.forward;
 
 import io.minitable.core.HashBand;
-import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.SourceRowsRequest;
 import io.minitable.rpc.Messages;
-import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
-import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives an auditing replica the source's rows, wound back through the change log to the timestamp of the audit. */
