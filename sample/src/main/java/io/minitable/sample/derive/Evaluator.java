@@ -137,8 +137,12 @@ final class Evaluator {
         /** The only input, whose NULLs give NULLs. */
         private BytesColumn texts() {
             Nulls nulls = columns.getFirst().nulls();
-            for (int i = 0; nulls.any() && i < rows.length; i++) {
-                outcomes.nulls.set(i, nulls.get(rows[i]));
+            byte[] flags = new byte[rows.length];
+            nulls.flags(rows, 0, rows.length, flags);
+            for (int i = 0; i < rows.length; i++) {
+                if (flags[i] != 0) {
+                    outcomes.nulls.set(i);
+                }
             }
             return (BytesColumn) columns.getFirst();
         }

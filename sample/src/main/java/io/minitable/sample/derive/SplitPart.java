@@ -2,6 +2,7 @@ package io.minitable.sample.derive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -17,6 +18,8 @@ import java.util.Set;
  * taken apart, and its results mostly repeat, so that a function of them is then computed once for each.
  */
 final class SplitPart {
+    private static final long ONES = 0x0101_0101_0101_0101L;
+
     final Call call;
     private final byte[] delimiter;
     private final int position;
@@ -82,12 +85,30 @@ final class SplitPart {
 
     /** Where the next delimiter starts, or else the end. */
     private int next(byte[] text, int from, int end) {
-        byte first = delimiter[0];
-        for (int at = from, last = end - delimiter.length; at <= last; at++) {
-            if (text[at] == first && Arrays.equals(text, at, at + delimiter.length, delimiter, 0, delimiter.length)) {
+        for (int at = indexOf(delimiter[0], text, from, end);
+                at <= end - delimiter.length;
+                at = indexOf(delimiter[0], text, at + 1, end)) {
+            if (delimiter.length == 1
+                    || Arrays.equals(text, at, at + delimiter.length, delimiter, 0, delimiter.length)) {
                 return at;
             }
         }
         return end;
+    }
+
+    /** The first place of a byte, or one that is not before the end. It tests eight at a time. */
+    private static int indexOf(byte sought, byte[] text, int from, int end) {
+        int at = from;
+        for (; at < end && at + Long.BYTES <= text.length; at += Long.BYTES) {
+            long differences = Bytes.longAt(text, at) ^ ((sought & 0xFF) * ONES);
+            long zeros = (differences - ONES) & ~differences & (ONES << 7);
+            if (zeros != 0) {
+                return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+            }
+        }
+        while (at < end && text[at] != sought) {
+            at++;
+        }
+        return at;
     }
 }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One partial query on one shard. The pin is released as soon as the view is open, so no query holds a fold back. */
 final class ShardQuery implements PageSource<ShardSession> {
     /** A scan of more rows than this takes long. */
-    static final long HEAVY_ROWS = 500_000;
+    static final long HEAVY_ROWS = 3_000_000;
 
     /** Each page of a long result is a round trip. */
     private static final int LATER_PAGE_BYTES = 4 * PAGE_BYTES;

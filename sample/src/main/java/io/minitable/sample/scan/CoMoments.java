@@ -36,6 +36,12 @@ final class CoMoments implements Accumulator {
         int[] groups = rows.groups();
         long[] xs = arguments.x();
         long[] ys = arguments.y();
+        // If the pivot stays for the whole batch, the sums can be in registers.
+        if (rows.only() != Updates.SEVERAL
+                && state[rows.only() * STRIDE + COUNT] + rows.count() < state[rows.only() * STRIDE + NEXT_CENTERING]) {
+            addTo(rows.only() * STRIDE, xs, ys, rows.count());
+            return;
+        }
         for (int i = 0, count = rows.count(); i < count; i++) {
             int at = groups[i] * STRIDE;
             double x = longBitsToDouble(xs[i]);
@@ -50,6 +56,23 @@ final class CoMoments implements Accumulator {
             state[at + SUM_Y] += dy;
             state[at + PRODUCTS] += dx * dy;
         }
+    }
+
+    private void addTo(int at, long[] xs, long[] ys, int count) {
+        double sumX = 0;
+        double sumY = 0;
+        double products = 0;
+        for (int i = 0; i < count; i++) {
+            double dx = longBitsToDouble(xs[i]) - states[at + PIVOT_X];
+            double dy = longBitsToDouble(ys[i]) - states[at + PIVOT_Y];
+            sumX += dx;
+            sumY += dy;
+            products += dx * dy;
+        }
+        states[at + COUNT] += count;
+        states[at + SUM_X] += sumX;
+        states[at + SUM_Y] += sumY;
+        states[at + PRODUCTS] += products;
     }
 
     /** Moves the pivot to the mean, or to the point if there are no rows. */

@@ -38,12 +38,28 @@ final class Extremes implements Accumulator {
     @Override
     public void add(Updates rows, Arguments arguments) {
         long[] values = arguments.x();
+        if (rows.only() != Updates.SEVERAL) {
+            addTo(rows.only(), values, rows.count());
+            return;
+        }
         long[] known = greatest;
         int[] groups = rows.groups();
         for (int i = 0, count = rows.count(); i < count; i++) {
             long rank = rank(values[i]);
             if (rank >= known[groups[i]]) {
                 reach(groups[i], rank, 1);
+            }
+        }
+    }
+
+    private void addTo(int group, long[] values, int count) {
+        long best = Long.MIN_VALUE;
+        for (int i = 0; i < count; i++) {
+            best = Math.max(best, rank(values[i]));
+        }
+        for (int i = 0; best >= greatest[group] && i < count; i++) {
+            if (rank(values[i]) == best) {
+                reach(group, best, 1);
             }
         }
     }

@@ -3,13 +3,18 @@ package io.minitable.sample.scan;
 import io.minitable.core.KeyRange;
 import io.minitable.sample.block.ShardView;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +112,13 @@ final class GroupCache {
 
     private static Shape shapeOf(Fragment fragment, ShardView view, Window window) {
         var rest = new Fragment(
-                window.rest(), fragment.steps(), fragment.outputs(), true, fragment.aggregates(), List.of(), null);
+                window.rest().stream().map(GroupCache::withSortedLists).toList(),
+                fragment.steps(),
+                fragment.outputs(),
+                true,
+                fragment.aggregates(),
+                List.of(),
+                null);
         return new Shape(
                 rest.hashCode(),
                 view.scope().keys(),
@@ -115,6 +126,18 @@ final class GroupCache {
                 view.mark().origins(),
                 window.column(),
                 rest);
+    }
+
+    /** A later round names the leading groups in the order of their ranks, which changes more often than the groups do. */
+    private static Scalar withSortedLists(Scalar condition) {
+        if (condition instanceof Call(String name, List<Scalar> operands, SqlType type)
+                && name.equals("in")
+                && operands.stream().skip(1).allMatch(Constant.class::isInstance)) {
+            Stream<Scalar> sorted = operands.stream().skip(1).sorted(Comparator.comparingInt(Scalar::hashCode));
+            return new Call(
+                    name, Stream.concat(Stream.of(operands.getFirst()), sorted).toList(), type);
+        }
+        return condition instanceof Call ? condition.map(GroupCache::withSortedLists) : condition;
     }
 
     /** Whether a query would find groups to start from. */

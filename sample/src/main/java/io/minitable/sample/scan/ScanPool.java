@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The threads that help queries through their blocks. A query's own thread starts alone, and calls for helpers when what is
  * left will take long enough to repay them, as each has state to merge. Helpers work in brief turns, which
- * {@link CpuShares} gives out. The thread of a long query hands its own work to them too.
+ * {@link CpuShares} gives out. The thread of a long query hands its own work to them too, and so does any when there are
+ * more scans than threads.
  */
 public final class ScanPool implements AutoCloseable {
     private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
@@ -28,6 +29,11 @@ public final class ScanPool implements AutoCloseable {
     private final int threads;
     private final ExecutorService helpers;
     private final CpuShares shares;
+
+    /** The jobs that could use helpers. They divide the threads, since more workers than threads only have more to merge. */
+    private final AtomicInteger shortJobs = new AtomicInteger();
+
+    private final AtomicInteger longJobs = new AtomicInteger();
 
     /** The background has as many threads again, of a lower priority, for long queries. */
     public ScanPool(int threads, Executor background) {
@@ -64,6 +70,9 @@ public final class ScanPool implements AutoCloseable {
         private final Supplier<W> more;
         private final AtomicInteger next = new AtomicInteger();
         private final List<W> workers = new ArrayList<>();
+        private volatile long worthThreads;
+        private @Nullable AtomicInteger counted;
+        private int called;
         private int busyHelpers;
         private @Nullable Throwable failure;
 
@@ -76,24 +85,46 @@ public final class ScanPool implements AutoCloseable {
         List<W> run(W first) {
             workers.add(first);
             long startNanos = System.nanoTime();
-            int called = 0;
-            for (int done = 1; step(first); done++) {
-                int left = units.size() - next.get();
-                long leftNanos = (System.nanoTime() - startNanos) / done * left;
-                for (; called < Math.min(Math.min(threads, left) - 1, leftNanos / helperNanos); called++) {
-                    share.execute(() -> help(null));
+            try {
+                for (int done = 1; step(first); done++) {
+                    long leftNanos = (System.nanoTime() - startNanos) / done * (units.size() - next.get());
+                    if (leftNanos > helperNanos && (callHelpers(leftNanos) || share.isLong())) {
+                        share.execute(() -> help(first));
+                        break;
+                    }
                 }
-                if (leftNanos > helperNanos && share.isLong()) {
-
-                    share.execute(() -> help(first));
-                    break;
-                }
+                awaitHelpers();
+            } finally {
+                countAmong(null);
             }
-            awaitHelpers();
             if (failure != null) {
                 Throwables.throwIfUnchecked(failure);
             }
             return workers;
+        }
+
+        /** Calls as many as its share of the threads allows, and says whether the jobs outnumber those. */
+        private boolean callHelpers(long leftNanos) {
+            worthThreads = 1 + leftNanos / helperNanos;
+            return callHelpers();
+        }
+
+        private synchronized boolean callHelpers() {
+            int jobs = countAmong(share.isLong() ? longJobs : shortJobs);
+            long width = Math.min(Math.min(Math.ceilDiv(threads, jobs), worthThreads), units.size() - next.get());
+            for (; called < width - 1; called++) {
+                share.execute(() -> help(null));
+            }
+            return jobs > threads;
+        }
+
+        /** Leaves the count that it was in for another, if any, and gives that. */
+        private synchronized int countAmong(@Nullable AtomicInteger jobs) {
+            if (counted != null) {
+                counted.decrementAndGet();
+            }
+            counted = jobs;
+            return jobs == null ? 0 : jobs.incrementAndGet();
         }
 
         private boolean step(W worker) {
@@ -120,6 +151,7 @@ public final class ScanPool implements AutoCloseable {
                 long startNanos = System.nanoTime();
                 while (step(worker)) {
                     if (System.nanoTime() - startNanos > TURN_NANOS) {
+                        var _ = callHelpers();
                         share.execute(() -> help(worker));
                         return;
                     }

@@ -51,6 +51,22 @@ final class ValueTallies implements Accumulator {
         static final Run NONE = new Run(0, new int[0], 0);
         private static final int[] ZEROS = new int[1024];
 
+        long last() {
+            return first + counts.length - 1;
+        }
+
+        boolean covers(Run other) {
+            return other.counts.length == 0 || (first <= other.first && other.last() <= last());
+        }
+
+        /** Adds one that it covers. */
+        void add(Run other) {
+            int start = (int) (other.first - first);
+            for (int i = 0; i < other.counts.length; i++) {
+                counts[start + i] += other.counts[i];
+            }
+        }
+
         /** The first place from one on whose count is not 0, or else the end. */
         int next(int from) {
             for (int at = from; at < counts.length; at += ZEROS.length) {
@@ -123,7 +139,7 @@ final class ValueTallies implements Accumulator {
         Pending rest = pending();
         int left = addToRuns(groups, values, counts, size, rest);
         if (!pairs.hasRoom(left)) {
-            rebuild(left);
+            rebuild(left, new Run[0]);
             left = addToRuns(rest.groups, rest.values, rest.counts, left, rest);
         }
         pairs.add(rest.groups, rest.values, rest.counts, left);
@@ -150,9 +166,9 @@ final class ValueTallies implements Accumulator {
         return left;
     }
 
-    private void rebuild(int more) {
+    private void rebuild(int more, Run[] coming) {
         PairCounts old = pairs;
-        int staying = widenRuns();
+        int staying = widenRuns(coming);
         pairs = new PairCounts(Math.max(staying + staying / 2, 2 * groupsWithRuns() + (int) (runBytes / 1024)) + more);
         var rest = new Pending();
         old.forEach((groups, values, counts, size) ->
@@ -163,8 +179,8 @@ final class ValueTallies implements Accumulator {
         return runBytes == 0 ? 0 : runs.length;
     }
 
-    /** Makes room in runs for all the pairs of the groups that are worth it, and says how many pairs are left. */
-    private int widenRuns() {
+    /** Makes room in runs for the pairs, and the coming run, of each group that is worth it, and says how many pairs are left. */
+    private int widenRuns(Run[] coming) {
         int[] sizes = new int[Math.min(groupCount, MAX_RUNS) + 1];
         long[] least = new long[sizes.length];
         long[] greatest = new long[sizes.length];
@@ -180,7 +196,12 @@ final class ValueTallies implements Accumulator {
         });
         int left = sizes[sizes.length - 1];
         for (int group = 0; group < sizes.length - 1; group++) {
-            left += sizes[group] > 0 && widen(group, least[group], greatest[group], sizes[group]) ? 0 : sizes[group];
+            Run run = group < coming.length ? coming[group] : Run.NONE;
+            boolean comes = !runOf(group).covers(run);
+            long first = comes ? Math.min(least[group], run.first) : least[group];
+            long last = comes ? Math.max(greatest[group], run.last()) : greatest[group];
+            int more = sizes[group] + (comes ? run.values : 0);
+            left += more > 0 && widen(group, first, last, more) ? 0 : sizes[group];
         }
         return left;
     }
@@ -193,7 +214,7 @@ final class ValueTallies implements Accumulator {
     private boolean widen(int group, long least, long greatest, int more) {
         Run old = runOf(group);
         long first = old.values == 0 ? least : Math.min(least, old.first);
-        long last = old.values == 0 ? greatest : Math.max(greatest, old.first + old.counts.length - 1);
+        long last = old.values == 0 ? greatest : Math.max(greatest, old.last());
         int values = (int) Math.min(MAX_RUN_LENGTH, (long) old.values + more);
         if (values < MIN_RUN_VALUES
                 || first < Long.MIN_VALUE / 2
@@ -208,7 +229,7 @@ final class ValueTallies implements Accumulator {
                                 MAX_RUN_LENGTH)) {
             return false;
         }
-        long margin = (last - first) / 4;
+        long margin = (last - first) / 8;
         first -= old.values > 0 && first == old.first ? 0 : Math.min(margin, Math.abs(first));
         last += old.values > 0 && greatest < last ? 0 : margin;
         var run = new Run(first, new int[(int) (last - first + 1)], values);
@@ -229,8 +250,17 @@ final class ValueTallies implements Accumulator {
     public void merge(Accumulator other, int[] into) {
         var more = (ValueTallies) other;
         countRows(more.rowCount);
-        if (!pairs.hasRoom(more.pairs.taken())) {
-            rebuild(more.pairs.taken());
+        Run[] coming = new Run[more.runs.length == 0 ? 0 : Math.min(groupCount, MAX_RUNS)];
+        Arrays.fill(coming, Run.NONE);
+        boolean covered = true;
+        for (int group = 0; group < Math.min(more.runs.length, into.length); group++) {
+            if (into[group] < coming.length) {
+                coming[into[group]] = more.runs[group];
+                covered &= runOf(into[group]).covers(more.runs[group]);
+            }
+        }
+        if (!covered || !pairs.hasRoom(more.pairs.taken())) {
+            rebuild(more.pairs.taken(), coming);
         }
         for (int group = 0; group < Math.min(more.runs.length, into.length); group++) {
             merge(into[group], more.runs[group]);
@@ -244,6 +274,10 @@ final class ValueTallies implements Accumulator {
     }
 
     private void merge(int group, Run run) {
+        if (runOf(group).covers(run)) {
+            runOf(group).add(run);
+            return;
+        }
         Pending batch = pending();
         for (int place = run.next(0); place < run.counts.length; place = run.next(place)) {
             int found = 0;

@@ -182,6 +182,16 @@ class ScanExecutorTest {
     }
 
     @Test
+    void aListInAnotherOrderIsTheSameShape() {
+        putMany(3, 100);
+        assertThat(value(total(Function.COUNT, X, call("in", ID, number(7), number(170)))))
+                .isEqualTo(2L);
+        assertThat(value(total(Function.COUNT, X, call("in", ID, number(170), number(7)))))
+                .isEqualTo(2L);
+        assertThat(reused).isTrue();
+    }
+
+    @Test
     void theBoundsOfBlocksRuleThemOut() {
         putMany(20, 100);
         assertThat(value(total(Function.COUNT, X, call(">=", ID, number(1850)))))
