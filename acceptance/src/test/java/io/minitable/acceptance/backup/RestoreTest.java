@@ -178,7 +178,10 @@ class RestoreTest {
             assertThrows(ExecutionException.class, running::get);
         }
         assertThat(tables()).hasSize(2).allMatch(name -> name.startsWith("unfinished_restore_"));
+        // A rename needs every gateway.
+        cluster.restart();
         cluster.execute("ALTER TABLE " + tables().getFirst() + " RENAME TO other");
+        cluster.kill(cluster.node("gateway-2"));
         assertThat(cluster.query("CALL minitable.backup('" + backup + "-again')")
                         .getFirst()
                         .get(1))
