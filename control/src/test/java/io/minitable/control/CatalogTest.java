@@ -1,6 +1,7 @@
 package io.minitable.control;
 
 import static io.minitable.control.VirtualCluster.SCHEMA;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
@@ -9,7 +10,6 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
-import io.minitable.core.TableSchema;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
@@ -19,6 +19,7 @@ import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.simulation.VirtualNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -64,15 +65,12 @@ class CatalogTest {
         cluster.runSeconds(3);
         silent.crash();
         cluster.runSeconds(5);
-        Catalog.Table docs = Catalog.Table.of(cluster.table("docs"));
-        TableSchema dropped =
-                docs.schema().withColumn(1, docs.schema().columns().get(1).asDropped(1));
 
         cluster.assertRefused(client.rename("docs", "pages"), SqlState.NOT_IN_PREREQUISITE_STATE);
-        cluster.assertRefused(client.alterTable(docs, dropped, List.of()), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.assertRefused(dropColumn(1), SqlState.NOT_IN_PREREQUISITE_STATE);
 
         cluster.await(client.drainNode("silent"));
-        assertThat(cluster.await(client.alterTable(docs, dropped, List.of()))).contains("silent");
+        assertThat(cluster.await(dropColumn(1))).contains("silent");
         assertThat(cluster.table("docs").getSchema().getColumns(1).getDropped()).isTrue();
     }
 
@@ -86,6 +84,24 @@ class CatalogTest {
 
         cluster.assertRefused(client.rename("docs", "pages"), SqlState.OUTCOME_UNKNOWN);
         assertThat(cluster.table("pages").getName()).isEqualTo("pages");
+    }
+
+    @Test
+    void droppingAColumnDoesNotSucceedUntilAMajorityOfEachTabletCanRefuseIt() {
+        cluster.createTable("docs", 1);
+        cluster.await(client.addColumn("docs", Column.of("title", ColumnType.TEXT)));
+        cluster.await(client.addColumn("docs", Column.of("body", ColumnType.TEXT)));
+
+        requireNonNull(cluster.nodes.get("t1")).crash();
+        cluster.await(dropColumn(1));
+        requireNonNull(cluster.nodes.get("t2")).crash();
+        cluster.assertRefused(dropColumn(2), SqlState.OUTCOME_UNKNOWN);
+    }
+
+    private CompletableFuture<String> dropColumn(int position) {
+        Catalog.Table docs = Catalog.Table.of(cluster.table("docs"));
+        Column dropped = docs.schema().columns().get(position).asDropped(position);
+        return client.alterTable(docs, docs.schema().withColumn(position, dropped), List.of());
     }
 
     @Test

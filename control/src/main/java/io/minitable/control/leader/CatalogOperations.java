@@ -221,6 +221,9 @@ final class CatalogOperations {
                 && isWithin(PATIENCE, requestId)) {
             return Operation.waiting("not every tablet server has confirmed the change");
         }
+        if (change.hasAlterTable() && freesName(change)) {
+            requireTabletsAware(change.getAlterTable().getTable(), version);
+        }
         List<NodeRef> behind = unaware(NodeRole.GATEWAY, version);
         if (behind.isEmpty() || nodes.servers(NodeRole.GATEWAY).size() == 1) {
             return Operation.done();
@@ -238,6 +241,30 @@ final class CatalogOperations {
                     "Do not use the name again until that gateway is back in touch, or stopped.");
         }
         return Operation.done(detail);
+    }
+
+    /** A majority that is cut off together with a Java client would go on taking its values for a dropped column. */
+    private void requireTabletsAware(String tableName, long catalogVersion) {
+        List<Long> behind = NodeTracker.ids(unaware(NodeRole.TABLET, catalogVersion));
+        term
+                .state()
+                .catalog()
+                .table(tableName)
+                .flatMap(table -> term.directory().table(table.id()))
+                .stream()
+                .flatMap(table -> table.tablets().stream())
+                .map(TabletEntry::getTablet)
+                .filter(tablet -> NodeTracker.ids(tablet.getVotersList()).stream()
+                                .filter(behind::contains)
+                                .count()
+                        > tablet.getVotersCount() / 2)
+                .findFirst()
+                .ifPresent(tablet -> {
+                    throw SqlState.OUTCOME_UNKNOWN.error(
+                            "the old name is gone, but most servers of tablet " + tablet.getTabletId()
+                                    + " have not heard",
+                            "Do not use the name again until they are back in touch, or stopped.");
+                });
     }
 
     private List<NodeRef> unaware(NodeRole role, long catalogVersion) {
