@@ -17,7 +17,7 @@ public final class SampleRole {
     /** A store with fewer files is small, and is scanned soon enough by code that is not compiled. */
     private static final int LARGE_FILES = 40;
 
-    private static final int REHEARSALS = 60;
+    private static final int REHEARSALS = 40;
 
     private SampleRole() {}
 

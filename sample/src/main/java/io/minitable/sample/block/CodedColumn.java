@@ -9,7 +9,11 @@ public record CodedColumn(IntegerColumn codes, Dictionary dictionary) implements
 
     @Override
     public Reader reader() {
-        return new IndirectColumn(codes, code -> dictionary.get((int) code)).reader();
+        return indirect().reader();
+    }
+
+    public IndirectColumn indirect() {
+        return new IndirectColumn(codes, IndirectColumn.Codes.of(dictionary));
     }
 
     @Override

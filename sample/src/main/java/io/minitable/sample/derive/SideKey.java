@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * that the side lacks has 0. Any thread may use it.
  */
 final class SideKey {
-    /** Integers that lie this close together are looked up by their value. */
+    /** Integers that lie this close together, or fill a quarter of their range, are looked up by their value. */
     private static final int MAX_DIRECT_SPAN = 1 << 18;
 
     private final BlockColumn column;
@@ -34,7 +34,7 @@ final class SideKey {
         long span = Gather.greatest(column) - Gather.least(column);
         if (column instanceof IntegerColumn numbers) {
             var ids = new LongIds(numbers.rowCount());
-            boolean isDirect = span >= 0 && span < MAX_DIRECT_SPAN;
+            boolean isDirect = span >= 0 && span < Math.max(MAX_DIRECT_SPAN, 4L * numbers.rowCount());
             this.byOffset = new int[isDirect ? (int) span + 2 : 0];
             for (int row = 0; row < numbers.rowCount(); row++) {
                 int id = numbers.nulls().get(row) ? 0 : ids.add(numbers.get(row));
@@ -91,8 +91,12 @@ final class SideKey {
     }
 
     private int[] withNulls(int[] ids, Nulls nulls, int[] rows) {
-        for (int i = 0; nulls.any() && i < ids.length; i++) {
-            ids[i] = nulls.get(rows[i]) ? nullId : ids[i];
+        if (nulls.any()) {
+            byte[] flags = new byte[ids.length];
+            nulls.flags(rows, 0, ids.length, flags);
+            for (int i = 0; i < ids.length; i++) {
+                ids[i] ^= (ids[i] ^ nullId) & -flags[i];
+            }
         }
         return ids;
     }

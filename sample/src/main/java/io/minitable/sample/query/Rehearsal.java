@@ -7,6 +7,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.engine.RowBatches;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.block.BandBlocks;
@@ -25,14 +26,23 @@ import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.bind.Routine;
+import io.minitable.sql.fragment.Broadcast;
+import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.Step;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.PushFiltersDown;
 import io.minitable.sql.syntax.Name;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
+import io.minitable.sql.type.SqlType;
 import java.lang.foreign.Arena;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -43,7 +53,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +94,11 @@ final class Rehearsal {
             SELECT upper(kind), sum(length(name)), avg(measure / (score + 1)) FROM t WHERE name LIKE '%1%' GROUP BY 1
             SELECT part, count(*) FROM t, unnest(string_to_array(name, '1')) part WHERE kind = 'k2' GROUP BY 1
             SELECT split_part(url, '/', 2), count(*) FROM t WHERE url ILIKE '%/%#%' GROUP BY 1
+            SELECT width_bucket(score, 0, 1, 10), least(small / 90, 5), count(*), max(score), corr(measure, whole) FROM t GROUP BY 1, 2
+            SELECT CASE WHEN whole < 9999 THEN 'few' WHEN whole < 50000 THEN kind ELSE 'many' END, count(*), count(big) FROM t GROUP BY 1
+            SELECT name, sum(CASE WHEN small >= 400 THEN 1 ELSE 0.0 END) FROM t WHERE whole > small GROUP BY 1 HAVING count(*) > 9 ORDER BY 2 DESC, 1 LIMIT 9
+            SELECT extract(hour FROM at), coalesce(kind, name), sum(length(url)), stddev(score) FROM t WHERE small IN (1, 9, 99, 400) GROUP BY 1, 2
+            SELECT DISTINCT ON (kind) kind, id FROM t WHERE at > '1970-01-20' ORDER BY kind, at DESC, id
             SELECT url, at, name, measure FROM t WHERE small = 7 OR score > 0.5 ORDER BY at DESC, url LIMIT 100
             """;
 
@@ -89,8 +106,9 @@ final class Rehearsal {
 
     /** Runs each panel so many times as a scan, and as often as a refresh. */
     static void run(QueryEngines engines, int rounds) {
-        List<Fragment> panels =
-                PANELS.lines().map(sql -> fragmentOf(sql, SCHEMA)).toList();
+        List<Fragment> panels = Stream.concat(
+                        PANELS.lines().map(sql -> fragmentOf(sql, SCHEMA)), Stream.of(join(), histogram()))
+                .toList();
         try (Arena arena = Arena.ofShared()) {
             var band = new BandBlocks(-1, 1, HashBand.ALL, 0, blocks(arena));
             for (int round = 0; round < rounds; round++) {
@@ -106,6 +124,34 @@ final class Rehearsal {
                 }
             }
         }
+    }
+
+    private static Variable column(String name) {
+        int position = SCHEMA.positionOf(name);
+        return Columns.stored(
+                position, SqlType.of(SCHEMA.columns().get(position).type()));
+    }
+
+    /** Counts by a column of a dimension. */
+    private static Fragment join() {
+        List<@Nullable Object[]> rows = IntStream.range(0, 2000)
+                .<@Nullable Object[]>mapToObj(i -> new Object[] {"n" + i, "c" + i % 9})
+                .toList();
+        List<Variable> added = List.of(Columns.added(0, SqlType.TEXT), Columns.added(1, SqlType.TEXT));
+        var join = new Step.Join(
+                false,
+                List.of(new Step.Join.Key(column("name"), false)),
+                added,
+                Broadcast.of(List.of(RowBatches.of(List.of("VARCHAR", "VARCHAR"), rows))));
+        var sum = new PartialAggregate(PartialAggregate.Function.SUM, List.of(column("small")), null);
+        return new Fragment(List.of(), List.of(join), List.of(added.getLast()), true, List.of(sum), List.of(), null);
+    }
+
+    /** The first round of a percentile. */
+    private static Fragment histogram() {
+        Scalar bucket = PlanFunction.VALUE_BUCKET.call(SqlType.BIGINT, column("whole"), Scalars.integer(45));
+        var counts = new PartialAggregate(PartialAggregate.Function.VALUE_COUNTS, List.of(bucket), null);
+        return new Fragment(List.of(), List.of(), List.of(column("flag")), true, List.of(counts), List.of(), null);
     }
 
     private static void drain(Results results) {

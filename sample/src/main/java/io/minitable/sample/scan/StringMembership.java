@@ -1,14 +1,18 @@
 package io.minitable.sample.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.CodedColumn;
-import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.block.IndirectColumn;
+import io.minitable.sample.block.PlainColumn;
 import io.minitable.sql.tree.Scalar;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows whose string is one of some constants, or else is none of them. A coded column is tested by its codes. */
 final class StringMembership extends BatchCondition {
@@ -16,10 +20,10 @@ final class StringMembership extends BatchCondition {
     private final byte[][] members;
     private final boolean inside;
     private final Vector codes = new Vector();
-    private final Map<Dictionary, Codes> byDictionary = new HashMap<>();
+    private final Map<IndirectColumn.Codes, Codes> byDictionary = new HashMap<>();
 
     /** The test for the first {@code known} codes of a dictionary. */
-    private record Codes(int known, Membership test) {}
+    private record Codes(long known, Membership test) {}
 
     StringMembership(Scalar operand, List<byte[]> members, boolean inside) {
         this.strings = new Strings(operand);
@@ -29,9 +33,10 @@ final class StringMembership extends BatchCondition {
 
     @Override
     public void keep(Selection rows) {
-        if (strings.open(rows) instanceof CodedColumn coded) {
+        IndirectColumn coded = numbered(strings.open(rows));
+        if (coded != null) {
             Membership test = testOf(coded);
-            if (!test.keepStored(coded.codes(), rows)) {
+            if (!test.keepStored(coded.numbers(), rows)) {
                 test.keep(rows);
             }
         } else {
@@ -39,11 +44,19 @@ final class StringMembership extends BatchCondition {
         }
     }
 
-    private Membership testOf(CodedColumn coded) {
-        Dictionary dictionary = coded.dictionary();
+    private static @Nullable IndirectColumn numbered(BytesColumn column) {
+        return switch (column) {
+            case CodedColumn coded -> coded.indirect();
+            case IndirectColumn indirect -> indirect;
+            case PlainColumn _ -> null;
+        };
+    }
+
+    private Membership testOf(IndirectColumn coded) {
+        IndirectColumn.Codes dictionary = coded.values();
         Codes known = byDictionary.get(dictionary);
-        if (known == null || known.known <= coded.codes().max()) {
-            int size = dictionary.size();
+        if (known == null || known.known <= coded.numbers().max()) {
+            long size = dictionary.size();
             ValueSet found = ValueSet.of(
                     Arrays.stream(members).mapToLong(dictionary::find).filter(code -> code >= 0));
             known = new Codes(size, new Membership(this::codesOf, false, inside ? found : found.complement()));
@@ -53,7 +66,7 @@ final class StringMembership extends BatchCondition {
     }
 
     private Vector codesOf(Selection batch) {
-        return ColumnValues.read(((CodedColumn) strings.open(batch)).codes(), batch, codes);
+        return ColumnValues.read(requireNonNull(numbered(strings.open(batch))).numbers(), batch, codes);
     }
 
     @Override

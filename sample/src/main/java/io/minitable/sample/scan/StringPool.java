@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.block.IndirectColumn;
 import io.minitable.sample.block.Memory;
 import io.minitable.sample.block.StringBatch;
 import io.minitable.sql.tree.Scalar;
@@ -12,7 +13,6 @@ import io.minitable.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,13 +137,8 @@ final class StringPool {
     }
 
     /** The strings of the numbers that it has given out so far. */
-    synchronized LongFunction<byte[]> strings() {
-        Dictionary first = adopted;
-        Dictionary rest = own;
-        int firstCount = adoptedCount;
-        return number -> number < firstCount
-                ? requireNonNull(first).get((int) number)
-                : requireNonNull(rest).get((int) number - firstCount);
+    synchronized IndirectColumn.Codes strings() {
+        return new IndirectColumn.Codes(adopted, adoptedCount, own);
     }
 
     /** For the numbers that it has given out so far. */

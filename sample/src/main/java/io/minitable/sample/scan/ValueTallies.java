@@ -259,7 +259,8 @@ final class ValueTallies implements Accumulator {
                 covered &= runOf(into[group]).covers(more.runs[group]);
             }
         }
-        if (!covered || !pairs.hasRoom(more.pairs.taken())) {
+        // Runs are widened only with a pass over the pairs, which must not cost more than it spares.
+        if ((!covered && pairs.sizeBytes() < more.runBytes) || !pairs.hasRoom(more.pairs.taken())) {
             rebuild(more.pairs.taken(), coming);
         }
         for (int group = 0; group < Math.min(more.runs.length, into.length); group++) {

@@ -206,6 +206,18 @@ class SameAsDuckDbTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    void groupsThatAreNamedByTheirStringsAreTheSame(int seed) {
+        fill(seed, 1);
+        for (int i = 0; i < 20; i++) {
+            Variable key = column(scalars.oneOf("coded", "plain", "bytes"));
+            Fragment groups = grouped(List.of(), List.of(key), List.of(scalars.aggregate()));
+            Scalar named = call("in", groups.results().getFirst(), scalars.constantFor(key), scalars.constantFor(key));
+            twin.check(groups.withHaving(List.of(random.nextBoolean() ? named : call("not", named))), false);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
     void keptGroupsFollowChangesAndMovingWindows(int seed) {
         fill(seed, seed % 2 == 0 ? 1 : RandomTable.WILDEST);
         List<Fragment> panels = Stream.generate(this::anyGroups)
