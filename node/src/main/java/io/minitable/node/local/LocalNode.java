@@ -61,6 +61,11 @@ public final class LocalNode {
             "-XX:-G1PeriodicGCInvokesConcurrent",
             "-XX:TrimNativeHeapInterval=30000");
 
+    // Smaller units of compiled code halve the compiler's work, so new kinds of query are fast sooner. So has
+    // bin/minitable.
+    private static final List<String> SAMPLE_SERVER_OPTIONS =
+            List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120");
+
     private final Path clusterDir;
     private final Layout layout;
     private final Layout.Slot slot;
@@ -150,6 +155,8 @@ public final class LocalNode {
         command.addAll(JVM_OPTIONS);
         if (slot.role() == RoleName.TABLET) {
             command.addAll(TABLET_SERVER_OPTIONS);
+        } else if (slot.role() == RoleName.SAMPLE) {
+            command.addAll(SAMPLE_SERVER_OPTIONS);
         }
         command.add(slot.role() == RoleName.TABLET || slot.role() == RoleName.CONTROLLER ? "-Xmx512m" : "-Xmx2g");
         command.add("-Djava.io.tmpdir=" + runDir());
