@@ -16,6 +16,7 @@ specification that it was built to. None of them is in this repository.
 - [Comparing source and sample without stopping writes](audit.md)
 - [Watermarks across tables](watermarks-across-tables.md)
 - [Noticing that the source has gone back in time](lineages.md)
+- [Merging tablets and shards](merges.md)
 - [Forces, and controllers that go back in time](one-history.md)
 
 **Replication and placement**

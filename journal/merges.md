@@ -1,0 +1,45 @@
+# Merging tablets and shards
+
+## The problem
+
+A table with rising keys and expiry split at its top for ever, and nothing merged at its bottom. With splits at 64 kB, 1,000 live rows sat
+in over 200 tablets, and `count(*)` was refused, because the guard on exact scans counted tablets.
+
+## Options
+
+None of the losers was built. They fell to cases worked out on paper.
+
+| option | why not |
+| --- | --- |
+| Put both groups on the same servers, freeze the right one, and let each left replica take over its local neighbour, as CockroachDB does | It copies nothing in the merge, but the move before it copies as much. And the left log then depends on state outside itself: every left replica needs a right one that has durably frozen. Here any disk may be an old copy, a store may be reset, and a force may pick any survivor, so each needed a way out. |
+| Stage a large right tablet in the left log, in many entries | Rows are stored by table and key, so staged rows collide with a right replica on the same server. Staged elsewhere, the last entry has to copy them on the loop. |
+| Two-phase commit, so that a freeze can be undone | It frees the right keys when the left tablet is down. But the decision would live in the left log, which is what is down. |
+| Delete empty tablets only | A tablet with one row left would stay for good, and "is it still empty?" needs the same freeze. |
+| **Freeze for good, and carry the whole right tablet in one entry of the left log** | Chosen. That log explains itself, so snapshots, replay and repair needed no change. A split costs nothing, so a large tablet is split and merged 3 MB at a time. |
+
+The price: the right keys are unavailable while the left tablet or the controllers are, if that begins in the few milliseconds after a freeze.
+Rows are copied, so only a right tablet of up to 64 MB merges by itself.
+
+## What each piece is for
+
+| piece | the case that asked for it |
+| --- | --- |
+| `end_version` | Merge, split at the same key, and then a late copy of the first merge arrives. The ranges fit again. |
+| `grown_version` | A late copy of the split from before the merge would revive the absorbed id. The directory also needs it to tell "has absorbed its neighbour" from "has gone back to before a split". |
+| A silent tombstone, `ReplicationHost.end` | `dissolve` spreads: one survivor's tombstone would destroy the restored replicas of a tablet whose merge was rolled back. `withdraw` answers with an empty log: one old disk and one lagging replica could then elect a leader that had never frozen. |
+| Every right replica flushes first | The merge destroys a lagging right replica. If that had not yet applied its last split, it would take its share of the child along. |
+| A forced successor stays frozen | The merge may sit uncommitted in the left log, and commit after the successor has taken writes. |
+| Change records keep their history number by range | Renumbering them to the left one's would validate the records of a forced predecessor on the same server. |
+| A lineage for each absorbed range | With only the left one's, every witness of the right keys sees a fork. |
+| Writes wait while the merge entry is in flight | The leader sends the rows that a write depends on, and would read the new keys too early. |
+| Counting live rows | RocksDB's estimate includes tombstones. An emptied tablet never looked small, and a merged one would have split again on garbage. |
+
+## Operators' boundaries
+
+They are pinned for good. A pin that lapses after a time would undo the splits of a table that is made on Friday and loaded on Monday, and
+one that lapses once the tablet has been full needs more replicated state. A log that an operator cuts by day has to be merged by that operator.
+
+## The guard
+
+Counting bytes in place of tablets would have changed a released setting, and tablets also bound a query's pins. So the count stays, and a
+table of under 1 GB is exempt. The gateway asks the controllers for the size only when it is about to refuse.
