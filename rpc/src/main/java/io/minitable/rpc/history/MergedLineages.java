@@ -1,5 +1,6 @@
 package io.minitable.rpc.history;
 
+import java.util.function.BiConsumer;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.KeyRangeMap.Part;
@@ -33,8 +34,11 @@ public final class MergedLineages {
                 .toList();
     }
 
-    /** The lineage of two neighbours just before the first branch that they share. It keeps the left one's time. */
-    public static Lineage join(KeyRange leftKeys, Lineage left, KeyRange rightKeys, Lineage right) {
+    /**
+     * The lineage of two neighbours just before the first branch that they share. Each way first gets an empty branch, which
+     * says where it really ended: the shared one begins at the later half's time, and would hide that the other had gone back.
+     */
+    public static Lineage join(KeyRange leftKeys, Lineage left, KeyRange rightKeys, Lineage right, long emptyBranchId) {
         KeyRangeMap<List<Branch>> ways = ways(leftKeys, left);
         ways(rightKeys, right).parts().forEach(way -> ways.put(way.range(), way.value()));
         List<Long> starts = ways.parts().stream()
@@ -43,11 +47,17 @@ public final class MergedLineages {
                 .distinct()
                 .sorted()
                 .toList();
-        for (int kept = starts.size() / 2; ways.size() > MAX_WAYS; kept /= 2) {
+        for (int kept = starts.size() / 2; ways.size() >= MAX_WAYS; kept /= 2) {
             long time = starts.get(starts.size() - 1 - kept);
             ways.parts().forEach(way -> ways.put(way.range(), since(time, way.value())));
         }
-        return of(ways, left);
+        KeyRangeMap<List<Branch>> ended = new KeyRangeMap<>();
+        BiConsumer<KeyRange, Lineage> end = (keys, half) -> ways.within(keys)
+                .forEach(way -> ended.put(
+                        way.range(), Lineages.branch(way.value(), emptyBranchId, half.getLast(), half.getIdleMicros())));
+        end.accept(leftKeys, left);
+        end.accept(rightKeys, right);
+        return of(ended, left);
     }
 
     /** The lineage of these keys once a new branch has begun. */

@@ -41,12 +41,15 @@ class WitnessTest {
         witness.hear(HALVES.getFirst(), left);
         witness.hear(HALVES.getLast(), right);
         Witness other = new Witness(witness.save(), 4);
+        Witness third = new Witness(witness.save(), 4);
 
         assertThat(witness.hear(KeyRange.ALL, merge(HALVES.getFirst(), left, HALVES.getLast(), right, 300)))
                 .isEqualTo(Verdict.Plain.AGREED);
         assertThat(witness.hear(HALVES.getLast(), right)).isEqualTo(Verdict.Plain.AGREED);
         assertThat(other.hear(KeyRange.ALL, merge(HALVES.getFirst(), left, HALVES.getLast(), at(right, 150), 300)))
                 .isEqualTo(forked(HALVES.getLast(), 150, 200));
+        assertThat(third.hear(KeyRange.ALL, merge(HALVES.getFirst(), at(left, 50), HALVES.getLast(), right, 300)))
+                .isEqualTo(forked(HALVES.getFirst(), 50, 100));
     }
 
     @Test
@@ -73,7 +76,7 @@ class WitnessTest {
         long from = Math.max(left.getLast(), right.getLast());
         return MergedLineages.branch(
                         new KeyRange(leftKeys.start(), rightKeys.end()),
-                        MergedLineages.join(leftKeys, left, rightKeys, right),
+                        MergedLineages.join(leftKeys, left, rightKeys, right, ~id),
                         way -> Lineages.branch(way, id, from))
                 .toBuilder()
                 .setLast(last)

@@ -133,7 +133,7 @@ public final class Tablet {
             return applyFrozen(index, command);
         }
         Optional<Absorption> absorbed = absorption(command);
-        absorbed.ifPresent(right -> absorb(right, index));
+        absorbed.ifPresent(right -> absorb(right, index, command));
         long idleMicros = Math.max(0, command.getFloor() - last);
         last += idleMicros;
         boolean branched = enterBranch(command.getBranchId(), idleMicros);
@@ -199,9 +199,10 @@ public final class Tablet {
     }
 
     /** Its time becomes the later of the two, whatever the leader's clock shows. */
-    private void absorb(Absorption right, long index) {
+    private void absorb(Absorption right, long index, TabletCommand command) {
         TabletProgress theirs = right.progress();
-        record = right.merge(record, index);
+        Lineage own = Lineages.idleUntil(lineage(record, last), Math.max(last, command.getFloor()));
+        record = right.merge(record, own, index, command.getBranchId());
         range = Messages.range(record.getKeys());
         last = Math.max(last, theirs.getLast());
         unchangedSince = Math.max(unchangedSince, theirs.getUnchangedSince());
