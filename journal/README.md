@@ -36,6 +36,7 @@ specification that it was built to. None of them is in this repository.
 **Writes and storage**
 
 - [Batches of conditional upserts, and hot counters](batched-upserts.md)
+- [Single statements, scattered batches, and a client of 600 servers](single-statements-and-scattered-batches.md)
 - [How the client orders, batches and retries](client-batching.md)
 - [A client that is restored with its memory](restored-clients.md)
 - [A client's order, and its retries under overload](client-order-and-overload.md)

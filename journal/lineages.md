@@ -66,8 +66,12 @@ replica of this key survive?" led to three more cases, each confirmed by a scrip
 | **A replica tells the controllers when no leader will speak for it** | Chosen. One rule and one message for both kinds of replica. It costs one command for each replica that moves. |
 
 The controllers now keep all 64 branches, since a witness that returns after four elections could not be judged. They also follow
-tablets that nobody has written to, or there would be nothing to compare with. One gap is left: a tablet server that crashes in the second
-between its group's replacing a replica and its report, if that replica had a leader until then.
+tablets that nobody has written to, or there would be nothing to compare with.
+
+**The first version kept a destroyed replica's lineage only in memory**, and I took the second until its report for a negligible gap. Seed 11100979
+found it within 45,000: three restored former voters committed a second history for 0.3 s, and their leader halted on meeting the first. The
+lineage is now stored ahead of the erasure, a snapshot of the rows waits for the verdict, and a Raft leader no longer halts there.
+Seed 11121999 was no loss: the last replica of a forgotten table kept its server unhealthy for good.
 
 **The needless report after a forgotten force** was two old replicas that reached the restored controllers first. They elected a leader, whose
 empty branch then forked from the successor's. The controllers now note which tablet each lineage came from, and its last write.

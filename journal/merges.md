@@ -17,7 +17,7 @@ None of the losers was built. They fell to cases worked out on paper.
 | Delete empty tablets only | A tablet with one row left would stay for good, and "is it still empty?" needs the same freeze. |
 | **Freeze for good, and carry the whole right tablet in one entry of the left log** | Chosen. That log explains itself, so snapshots, replay and repair needed no change. A split costs nothing, so a large tablet is split and merged 3 MB at a time. |
 
-The price: the right keys are unavailable while the left tablet or the controllers are, if that begins in the few milliseconds after a freeze.
+The price: the right keys are unavailable while the left tablet or the controllers are, if that begins between a freeze and its absorption.
 Rows are copied, so only a right tablet of up to 64 MB merges by itself.
 
 ## What each piece is for
@@ -33,6 +33,12 @@ Rows are copied, so only a right tablet of up to 64 MB merges by itself.
 | A lineage for each absorbed range | With only the left one's, every witness of the right keys sees a fork. |
 | Writes wait while the merge entry is in flight | The leader sends the rows that a write depends on, and would read the new keys too early. |
 | Counting live rows | RocksDB's estimate includes tombstones. An emptied tablet never looked small, and a merged one would have split again on garbage. |
+
+## A wrong guess
+
+*One new branch, begun at the later half's time, joins two lineages.* It also stretches the earlier half's last branch up to that time. In seed
+12101251 at 74ffd786, restored servers merged before the left tablet had committed anything, and so it seemed to have lived through the writes that it had lost.
+No witness spoke. That was the only failure in 5,600 seeds. Each half's way now first ends at its own time, with an empty branch.
 
 ## Operators' boundaries
 

@@ -31,8 +31,11 @@ enum PlantedBug {
     CLOSED_TIME_PASSING_FOR_ENTRIES(
             Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
-            "tablet.state.Absorption", "Space.valueOf(chunk.getSpace()) != Space.STATE", "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
-    A_MERGE_FORGETTING_THE_RIGHT_HALFS_LINEAGE("tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
+            "tablet.state.Absorption",
+            "Space.valueOf(chunk.getSpace()) != Space.STATE",
+            "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
+    A_MERGE_FORGETTING_THE_RIGHT_HALFS_LINEAGE(
+            "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
     A_FROZEN_TABLET_THAT_GOES_ON("tablet.state.Tablet", "if (record.getFrozen()) {", "if (false) {"),
     A_MISSING_FSYNC("replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(

@@ -1,6 +1,5 @@
 package io.minitable.rpc.history;
 
-import java.util.function.BiConsumer;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.KeyRangeMap.Part;
@@ -9,6 +8,7 @@ import io.minitable.protocol.Lineage;
 import io.minitable.protocol.Lineage.Inherited;
 import io.minitable.rpc.Messages;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /** The lineages of tablets that have merged, whose keys came by different ways and go on together. */
@@ -54,7 +54,8 @@ public final class MergedLineages {
         KeyRangeMap<List<Branch>> ended = new KeyRangeMap<>();
         BiConsumer<KeyRange, Lineage> end = (keys, half) -> ways.within(keys)
                 .forEach(way -> ended.put(
-                        way.range(), Lineages.branch(way.value(), emptyBranchId, half.getLast(), half.getIdleMicros())));
+                        way.range(),
+                        Lineages.branch(way.value(), emptyBranchId, half.getLast(), half.getIdleMicros())));
         end.accept(leftKeys, left);
         end.accept(rightKeys, right);
         return of(ended, left);

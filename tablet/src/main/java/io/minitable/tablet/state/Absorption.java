@@ -90,7 +90,8 @@ public final class Absorption {
     /** The record of both. It has yet to begin the branch that they share. */
     TabletRecord merge(TabletRecord left, Lineage leftLineage, long index, long branchId) {
         KeyRange leftKeys = Messages.range(left.getKeys());
-        Lineage lineage = MergedLineages.join(leftKeys, leftLineage, keys(), Tablet.lineage(right, progress.getLast()), ~branchId);
+        Lineage lineage = MergedLineages.join(
+                leftKeys, leftLineage, keys(), Tablet.lineage(right, progress.getLast()), ~branchId);
         long grownVersion = Math.max(left.getEpochBase(), version()) + VERSION_STEP;
         KeyRangeMap<Long> histories = new KeyRangeMap<>();
         ChangeLog.putHistories(left, histories);
