@@ -34,7 +34,7 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
 
     private static final int DOUBLE_DIGITS = 15;
 
-    private static final double CANCELLED = 1e-7;
+    private static final double CANCELLED = 1e-9;
 
     /** Each decision inside another's operand doubles the expression. */
     private static final int MAX_PARTS = 200_000;
@@ -133,8 +133,7 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
                 Scalars.call("abs", Numbers.asDouble(comparison.arguments().getLast()));
         Scalar error = PlanFunction.SUM.call(
                 SqlType.DOUBLE,
-                PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), size),
-                slack());
+                PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), size), slack(0));
         return Scalars.call(
                 "case",
                 Scalars.call("<", gap, error),
@@ -142,9 +141,8 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
                 byDoubles(comparison));
     }
 
-    /** The error of a sum whose terms cancel. It is allowed for where that costs only a second run. */
-    private Scalar slack() {
-        return Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED);
+    /** The error of a sum whose terms cancel. It is allowed for where that costs only a second run. Those who ask for many digits have small terms. */
+    private Scalar slack(int digits) { return Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
     }
 
     /** The gap is how far the value lies from a boundary. A value whose terms are all zero has no error. */
@@ -193,8 +191,7 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
                         value.type(),
                         enough,
                         Numbers.real(Math.pow(10, digits)),
-                        Numbers.real(toNearest ? 0.5 : 0),
-                        slack())
+                        Numbers.real(toNearest ? 0.5 : 0), slack(digits))
                 : enough;
     }
 

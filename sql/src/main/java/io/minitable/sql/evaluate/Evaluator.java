@@ -1,4 +1,5 @@
 package io.minitable.sql.evaluate;
+import java.util.ArrayList;
 
 import com.google.common.math.LongMath;
 import io.minitable.core.MinitableException;
@@ -27,7 +28,8 @@ public final class Evaluator {
     /** A template may repeat its arguments, so nested ones can grow without bound. */
     private static final int MAX_NODES = 20_000;
 
-    private final boolean isListing;
+    private final EngineFunctions engineFunctions = new EngineFunctions();
+private final boolean isListing;
     private final Supplier<Rows> root;
     private ReadRows reads = (_, _) -> List.of();
     private Budget budget = new Budget(0, _ -> true, () -> {});
@@ -81,13 +83,39 @@ public final class Evaluator {
         reads = rows;
         budget = new Budget(inputCells, heap, pause);
         try {
-            return Optional.of(hold(root.get()));
+            return Optional.of(hold(root.get())).filter(_ -> !engineFunctions.lacksValues());
         } catch (LeftToEngine | ArithmeticException | MinitableException | StackOverflowError notOrdinary) {
             return Optional.empty();
         }
     }
 
-    Budget.Tally tally() {
+    /** Whether it calls no function that only the engine has. */
+public boolean isSelfSufficient() {
+return !engineFunctions.areUsed();
+}
+
+/** Whether the last run lacked some values of the engine's functions, which are now known to a new evaluator of the query. */
+public boolean learns(Function<Relation, List<@Nullable Object[]>> engine) {
+try {
+LeftToEngine.unless(engineFunctions.lacksValues());
+engineFunctions.computeMissing(engine);
+return true;
+} catch (LeftToEngine _) {
+return false;
+} catch (MinitableException failure) {
+// The NULL for a missing value may have led the run to an argument that the query never meets.
+if (!failure.state().code().matches("(22|0A|54).*")) {
+throw failure;
+}
+return false;
+}
+}
+
+EngineFunctions engineFunctions() {
+return engineFunctions;
+}
+
+Budget.Tally tally() {
         return budget.new Tally();
     }
 
@@ -130,6 +158,7 @@ public final class Evaluator {
             case Project project -> project(project, keyCount);
             case Aggregation aggregation when aggregation.groupingSets().isEmpty() -> new Grouping(this, aggregation);
             case Windowing windowing -> window(windowing);
+case Relation.Unnest unnest when unnest.arrays().size() == 1 -> unnest(unnest);
             case Relation.Join join -> new HashJoin(this, join);
             case SetOperation set when set.operator() == SetOperator.UNION && set.all() -> concatenate(set);
             case Sort sort -> new Sorting(this, sort, Long.MAX_VALUE);
@@ -183,7 +212,24 @@ public final class Evaluator {
         return () -> input.get().map(row -> Computation.valuesIn(values, row));
     }
 
-    private Supplier<Rows> window(Windowing windowing) {
+    private Supplier<Rows> unnest(Relation.Unnest unnest) {
+Supplier<Rows> input = compile(unnest.input());
+Computation array = over(unnest.input()).compile(unnest.scalars().getFirst());
+return () -> {
+List<@Nullable Object[]> repeated = new ArrayList<>();
+Budget.Tally tally = tally();
+for (var row : hold(input.get())) {
+for (Object element : array.valueIn(row) instanceof List<?> elements ? elements : List.of()) {
+tally.hold(row.length + 2);
+repeated.add(Arrays.copyOf(row, row.length + 1));
+repeated.getLast()[row.length] = Operands.of(element, unnest.columns().getLast().type());
+}
+}
+return Rows.of(repeated.iterator());
+};
+}
+
+private Supplier<Rows> window(Windowing windowing) {
         Supplier<Rows> input = compile(windowing.input());
         ScalarCompiler scalars = over(windowing.input());
         List<WindowColumn> windows = windowing.windows().stream()

@@ -1,4 +1,6 @@
 package io.minitable.sql.evaluate;
+import io.minitable.sql.function.ArrayFunctions;
+import io.minitable.sql.function.Scalars;
 
 import com.google.common.base.Suppliers;
 import io.minitable.engine.function.Recipes;
@@ -31,7 +33,7 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
                 Object value = Operands.of(constant.value(), constant.type());
                 yield _ -> value;
             }
-            case Scalar.Cast(Scalar value, SqlType type) -> strict(value, Conversions.cast(value.type(), type));
+            case Scalar.Cast cast -> orByEngine(cast, () -> strict(cast.value(), Conversions.cast(cast.value().type(), cast.type())));
             case Scalar.Raw raw -> template(raw);
             case Call(String name, List<Scalar> arguments, SqlType type)
             when name.equals(Templates.CAST) ->
@@ -52,7 +54,8 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
             when PlanFunction.RECIPE_SCALE.is(call) ->
                 strict(call.arguments().getFirst(), recipe ->
                         (long) Recipes.evaluate((String) recipe).scale());
-            case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
+            case Call call when ArrayFunctions.returnsSet(call) -> query.engineFunctions().compile(call, this);
+case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
             case Subquery subquery -> subquery(subquery);
             default -> throw new LeftToEngine();
         };
@@ -123,14 +126,24 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
         for (Scalar argument : call.arguments()) {
             LeftToEngine.unless(!argument.type().is(PgType.JSONB));
         }
-        Computation result = Conditionals.compile(call, this).orElseGet(() -> Functions.compile(call, this));
+        Computation result = Conditionals.compile(call, this).orElseGet(() -> orByEngine(call, () -> Functions.compile(call, this)));
         SqlType type = call.type();
         return type.isInteger() || type.is(PgType.NUMERIC) || type.is(PgType.FLOAT8)
                 ? strict(result, value -> Conversions.engineCast(value, type))
                 : result;
     }
 
-    /** A function that is NULL if its argument is. */
+    /** The calls in templates are untyped, and cannot be printed. */
+private Computation orByEngine(Scalar call, Supplier<Computation> inJava) {
+try {
+return inJava.get();
+} catch (LeftToEngine _) {
+LeftToEngine.unless(!Scalars.contains(call, part -> part instanceof Call && part.type().is(PgType.UNKNOWN)));
+return query.engineFunctions().compile(call, this);
+}
+}
+
+/** A function that is NULL if its argument is. */
     Computation strict(Scalar argument, UnaryOperator<Object> function) {
         return strict(compile(argument), function);
     }

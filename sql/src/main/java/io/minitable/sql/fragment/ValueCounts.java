@@ -1,4 +1,7 @@
 package io.minitable.sql.fragment;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -30,11 +33,6 @@ public final class ValueCounts {
     private static final int LONG_DIGITS = 18;
 
     private ValueCounts() {}
-
-    /** Is given the entries of a state. The second half of a code that is not wide is 0. */
-    public interface WideEntries {
-        void add(long code, long secondHalf, long count);
-    }
 
     public static boolean hasCodes(SqlType type) {
         return switch (type.kind()) {
@@ -110,19 +108,60 @@ public final class ValueCounts {
     }
 
     /** Reads a state whose codes are not wide. */
-    public static void decode(byte[] state, Entries entries) {
-        decode(state, false, (code, _, count) -> entries.add(code, count));
-    }
+public static void decode(byte[] state, Entries entries) {
+for (var entry = new Cursor(state, false); entry.next(); ) {
+entries.add(entry.code, entry.count);
+}
+}
 
-    public static void decode(byte[] state, boolean wide, WideEntries entries) {
-        var in = ByteBuffer.wrap(state);
-        while (in.hasRemaining()) {
-            long code = in.getLong();
-            long secondHalf = wide ? in.getLong() : 0;
-            int count = Byte.toUnsignedInt(in.get());
-            entries.add(code, secondHalf, count == LONG_COUNT ? in.getLong() : count);
-        }
-    }
+/** Steps through a state. A loop over millions of entries is several times faster with it than with a callback. */
+public static final class Cursor {
+private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+private final byte[] state;
+private final boolean wide;
+private int at;
+private long code;
+private long secondHalf;
+private long count;
+
+public Cursor(byte[] state, boolean wide) {
+this.state = state;
+this.wide = wide;
+}
+
+/** Moves to the next entry, if there is one. */
+public boolean next() {
+if (at == state.length) {
+return false;
+}
+code = nextLong();
+secondHalf = wide ? nextLong() : 0;
+count = Byte.toUnsignedInt(state[at++]);
+if (count == LONG_COUNT) {
+count = nextLong();
+}
+return true;
+}
+
+private long nextLong() {
+at += Long.BYTES;
+return (long) LONGS.get(state, at - Long.BYTES);
+}
+
+public long code() {
+return code;
+}
+
+/** It is 0 unless the code is wide. */
+public long secondHalf() {
+return secondHalf;
+}
+
+public long count() {
+return count;
+}
+}
 
     /** At least as many as the state has. */
     public static int mostEntries(byte[] state, boolean wide) {

@@ -4,7 +4,7 @@ import io.minitable.sql.fragment.ValueCounts;
 import java.util.Arrays;
 
 /** Adds up the counts of codes, in a hash table that is used for one group after another. */
-final class CodeCounts implements ValueCounts.WideEntries {
+final class CodeCounts  {
     private static final long SPREAD = 0xd1342543de82ef95L;
     private static final int LEAST_SLOTS = 16;
     private static final int STRIDE = 3;
@@ -34,8 +34,7 @@ final class CodeCounts implements ValueCounts.WideEntries {
         add(code, 0, count);
     }
 
-    @Override
-    public void add(long code, long secondHalf, long count) {
+    void add(long code, long secondHalf, long count) {
         int slot = slotOf(code, secondHalf);
         boolean isNew = table[slot + COUNT] == 0;
         table[slot] = code;
@@ -77,15 +76,12 @@ final class CodeCounts implements ValueCounts.WideEntries {
         return table[slotOf(code, 0) + COUNT];
     }
 
-    /** How many codes there are, and then how many have a count of 1, of 2 and so on up to the most. */
-    long[] frequencies(int most) {
-        long[] frequencies = new long[most + 2];
-        for (int slot = COUNT; most > 0 && slot < length; slot += STRIDE) {
-            frequencies[(int) Math.min(table[slot], most + 1)]++;
-        }
-        frequencies[0] = size;
-        return Arrays.copyOf(frequencies, most + 1);
-    }
+/** Adds each code to the place of its count, or to the last place if that is larger. The first place is left meaningless. */
+void countByTimes(long[] frequencies) {
+for (int slot = COUNT; slot < length; slot += STRIDE) {
+frequencies[(int) Math.min(table[slot], frequencies.length - 1)]++;
+}
+}
 
     /** Of codes that are not wide. */
     long[] sortedCodes() {

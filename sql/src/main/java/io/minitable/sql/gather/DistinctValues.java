@@ -1,98 +1,112 @@
 package io.minitable.sql.gather;
-
-import io.minitable.sql.evaluate.Cores;
-import io.minitable.sql.fragment.ValueCounts;
 import java.util.Arrays;
-import java.util.IntSummaryStatistics;
-import java.util.List;
+import io.minitable.sql.evaluate.Cores;
 import java.util.stream.IntStream;
+import java.util.List;
+import io.minitable.sql.fragment.ValueCounts;
+import com.google.common.collect.Lists;
+import java.util.IntSummaryStatistics;
+
+import io.minitable.sql.fragment.ValueCounts.Cursor;
 
 /**
  * Counts the distinct values of some states. A table of a million codes misses the processor's caches at every step, so
  * large states are first cut by hash into slices, and each slice is merged in a small table.
  */
 final class DistinctValues {
-    private static final int SLICES = 256;
-    private static final int MOST_UNSLICED_ENTRIES = 50_000;
+    private static final int SLICE_ENTRIES = 4_096;
+    private static final int MAX_SLICES = 512;
+    private static final int MOST_UNSLICED_ENTRIES = 20_000;
+
+    /** So many slices share a thread, and its table. */
+    private static final int SLICES_IN_A_RUN = 16;
 
     private DistinctValues() {}
 
     /** A state's entries in the order of their slices. Large counts are cut short, since only small ones are asked for. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Sliced(int[] starts, long[] codes, long[] secondHalves, byte[] counts) {
-        static Sliced of(byte[] state, boolean wide) {
-            int[] starts = new int[SLICES + 1];
-            ValueCounts.decode(state, wide, (code, secondHalf, _) -> starts[sliceOf(code, secondHalf) + 1]++);
-            Arrays.parallelPrefix(starts, Integer::sum);
+    private record Sliced(int[] starts, long[] codes, byte[] counts, boolean wide) {
+        static Sliced of(byte[] state, boolean wide, int slices) {
+            int[] starts = new int[slices + 1];
+            for (var entry = new Cursor(state, wide); entry.next(); ) {
+                starts[sliceOf(entry, slices) + 1]++;
+            }
+            for (int slice = 0; slice < slices; slice++) {
+                starts[slice + 1] += starts[slice];
+            }
             int[] next = starts.clone();
-            var sliced = new Sliced(
-                    starts, new long[starts[SLICES]], new long[wide ? starts[SLICES] : 0], new byte[starts[SLICES]]);
-            ValueCounts.decode(state, wide, (code, secondHalf, count) -> {
-                int place = next[sliceOf(code, secondHalf)]++;
-                sliced.codes[place] = code;
+            long[] codes = new long[starts[slices] * (wide ? 2 : 1)];
+            byte[] counts = new byte[starts[slices]];
+            for (var entry = new Cursor(state, wide); entry.next(); ) {
+                int place = next[sliceOf(entry, slices)]++;
                 if (wide) {
-                    sliced.secondHalves[place] = secondHalf;
+                    codes[2 * place + 1] = entry.secondHalf();
                 }
-                sliced.counts[place] = (byte) Math.min(count, Byte.MAX_VALUE);
-            });
-            return sliced;
+                codes[wide ? 2 * place : place] = entry.code();
+                counts[place] = (byte) Math.min(entry.count(), Byte.MAX_VALUE);
+            }
+            return new Sliced(starts, codes, counts, wide);
         }
 
-        private static int sliceOf(long code, long secondHalf) {
-            return (int) CodeCounts.hash(code, secondHalf) & (SLICES - 1);
+        private static int sliceOf(Cursor entry, int slices) {
+            return (int) CodeCounts.hash(entry.code(), entry.secondHalf()) & (slices - 1);
         }
 
         int size(int slice) {
             return starts[slice + 1] - starts[slice];
         }
+
+        void addTo(CodeCounts table, int slice) {
+            for (int i = starts[slice]; i < starts[slice + 1]; i++) {
+                table.add(codes[wide ? 2 * i : i], wide ? codes[2 * i + 1] : 0, counts[i]);
+            }
+        }
     }
 
-    /** As {@link CodeCounts#frequencies}. The table is for small states. */
+    /** How many codes there are, and then how many have a count of 1, of 2 and so on up to the most. The table is for small states. */
     static long[] frequencies(List<byte[]> states, boolean wide, int most, CodeCounts table) {
-        if (states.size() == 1) {
-            return ofOne(states.getFirst(), wide, most);
-        }
+        long[] frequencies = new long[most + 2];
         int entries = 0;
         for (byte[] state : states) {
             entries += ValueCounts.mostEntries(state, wide);
         }
-        if (entries <= MOST_UNSLICED_ENTRIES) {
+        if (states.size() == 1) {
+            // A state has each value once.
+            for (var entry = new Cursor(states.getFirst(), wide); entry.next(); ) {
+                frequencies[(int) Math.min(entry.count(), most + 1)]++;
+            }
+        } else if (entries <= MOST_UNSLICED_ENTRIES) {
             table.reset(entries);
-            states.forEach(state -> ValueCounts.decode(state, wide, table));
-            return table.frequencies(most);
-        }
-        List<Sliced> sliced = Cores.map(states, state -> Sliced.of(state, wide));
-        List<long[]> ofSlices = Cores.map(
-                IntStream.range(0, SLICES).boxed().toList(),
-                slice -> merged(sliced, slice).frequencies(most));
-        return IntStream.rangeClosed(0, most)
-                .mapToLong(times ->
-                        ofSlices.stream().mapToLong(each -> each[times]).sum())
-                .toArray();
-    }
-
-    /** A state has each value once. */
-    private static long[] ofOne(byte[] state, boolean wide, int most) {
-        long[] frequencies = new long[most + 1];
-        ValueCounts.decode(state, wide, (_, _, count) -> {
-            frequencies[0]++;
-            if (count <= most) {
-                frequencies[(int) count]++;
+            for (byte[] state : states) {
+                for (var entry = new Cursor(state, wide); entry.next(); ) {
+                    table.add(entry.code(), entry.secondHalf(), entry.count());
+                }
             }
-        });
-        return frequencies;
+            table.countByTimes(frequencies);
+        } else {
+            int slices = Math.min(MAX_SLICES, Integer.highestOneBit(2 * entries / SLICE_ENTRIES));
+            List<Sliced> sliced = Cores.map(states, state -> Sliced.of(state, wide, slices));
+            List<List<Integer>> runs = Lists.partition(IntStream.range(0, slices).boxed().toList(), SLICES_IN_A_RUN);
+            for (long[] ofRun : Cores.map(runs, run -> merged(sliced, run, most))) {
+                Arrays.setAll(frequencies, times -> frequencies[times] + ofRun[times]);
+            }
+        }
+        frequencies[0] = 0;
+        for (int times = 1; times < frequencies.length; times++) {
+            frequencies[0] += frequencies[times];
+        }
+        return Arrays.copyOf(frequencies, most + 1);
     }
 
-    private static CodeCounts merged(List<Sliced> states, int slice) {
+    private static long[] merged(List<Sliced> states, List<Integer> slices, int most) {
+        long[] frequencies = new long[most + 2];
         var table = new CodeCounts();
-        IntSummaryStatistics sizes =
-                states.stream().mapToInt(state -> state.size(slice)).summaryStatistics();
-        table.reset((int) Math.min(sizes.getSum(), 4L * sizes.getMax()));
-        for (Sliced state : states) {
-            for (int i = state.starts[slice]; i < state.starts[slice + 1]; i++) {
-                table.add(state.codes[i], state.secondHalves.length == 0 ? 0 : state.secondHalves[i], state.counts[i]);
-            }
+        for (int slice : slices) {
+            IntSummaryStatistics sizes = states.stream().mapToInt(state -> state.size(slice)).summaryStatistics();
+            table.reset((int) Math.min(sizes.getSum(), 4L * sizes.getMax()));
+            states.forEach(state -> state.addTo(table, slice));
+            table.countByTimes(frequencies);
         }
-        return table;
+        return frequencies;
     }
 }

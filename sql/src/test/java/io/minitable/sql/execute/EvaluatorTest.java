@@ -28,7 +28,10 @@ class EvaluatorTest extends OnCrawlTables {
                 "SELECT lang, round(100.0 * count(*) / sum(count(*)) OVER (), 2), lag(count(*)) OVER (ORDER BY lang) FROM docs GROUP BY 1 ORDER BY 1",
                 "SELECT code, coalesce(n, 0) FROM langs LEFT JOIN (SELECT lang, count(*) n FROM docs GROUP BY 1) d ON lang = code ORDER BY 1",
                 "SELECT 'ok', count(*) FROM docs WHERE ok UNION ALL SELECT 'all', count(*) FROM docs ORDER BY 1",
-                "SELECT max(n) FROM (SELECT lang, count(*) n FROM docs GROUP BY 1) d"
+                "SELECT max(n) FROM (SELECT lang, count(*) n FROM docs GROUP BY 1) d",
+"SELECT upper(to_char(date_trunc('hour', fetched), 'Dy HH24')), coalesce(initcap(lang), 'none'), count(*) FROM docs GROUP BY date_trunc('hour', fetched), lang",
+"SELECT day::date - 1, coalesce(n, 0) FROM generate_series(timestamp '2025-12-30', '2026-01-05', '1 day') day LEFT JOIN (SELECT fetched::date d, count(*) n FROM docs GROUP BY 1) t ON d = day::date",
+"SELECT lang, CASE WHEN length(lang) IS NULL THEN length(lang || 'x') ELSE 6 / length(lang) END, (SELECT lower(max(host)) FROM docs), count(*) FROM docs GROUP BY 1"
             })
     void anOrdinaryPanelNeedsNoEngine(String sql) {
         for (String rate : List.of("100%", "50%", "30%")) {
