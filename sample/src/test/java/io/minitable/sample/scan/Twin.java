@@ -162,9 +162,14 @@ final class Twin implements AutoCloseable {
 
     private static Map<List<Long>, Long> entries(byte[] state, PartialAggregate aggregate) {
         Map<List<Long>, Long> counts = new HashMap<>();
-        for (var entry = new ValueCounts.Cursor(state, ValueCounts.hasWideCodes(aggregate.arguments().getFirst().type())); entry.next(); ) {
-assertThat(counts.put(List.of(entry.code(), entry.secondHalf()), entry.count())).isNull();
-}
+        for (var entry = new ValueCounts.Cursor(
+                        state,
+                        ValueCounts.hasWideCodes(
+                                aggregate.arguments().getFirst().type()));
+                entry.next(); ) {
+            assertThat(counts.put(List.of(entry.code(), entry.secondHalf()), entry.count()))
+                    .isNull();
+        }
         return counts;
     }
 

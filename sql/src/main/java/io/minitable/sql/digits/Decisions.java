@@ -133,7 +133,8 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
                 Scalars.call("abs", Numbers.asDouble(comparison.arguments().getLast()));
         Scalar error = PlanFunction.SUM.call(
                 SqlType.DOUBLE,
-                PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), size), slack(0));
+                PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), size),
+                slack(0));
         return Scalars.call(
                 "case",
                 Scalars.call("<", gap, error),
@@ -142,7 +143,8 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
     }
 
     /** The error of a sum whose terms cancel. It is allowed for where that costs only a second run. Those who ask for many digits have small terms. */
-    private Scalar slack(int digits) { return Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
+    private Scalar slack(int digits) {
+        return Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
     }
 
     /** The gap is how far the value lies from a boundary. A value whose terms are all zero has no error. */
@@ -191,7 +193,8 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
                         value.type(),
                         enough,
                         Numbers.real(Math.pow(10, digits)),
-                        Numbers.real(toNearest ? 0.5 : 0), slack(digits))
+                        Numbers.real(toNearest ? 0.5 : 0),
+                        slack(digits))
                 : enough;
     }
 

@@ -1,5 +1,4 @@
 package io.minitable.sql.evaluate;
-import java.util.ArrayList;
 
 import com.google.common.math.LongMath;
 import io.minitable.core.MinitableException;
@@ -15,6 +14,7 @@ import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +29,7 @@ public final class Evaluator {
     private static final int MAX_NODES = 20_000;
 
     private final EngineFunctions engineFunctions = new EngineFunctions();
-private final boolean isListing;
+    private final boolean isListing;
     private final Supplier<Rows> root;
     private ReadRows reads = (_, _) -> List.of();
     private Budget budget = new Budget(0, _ -> true, () -> {});
@@ -90,32 +90,32 @@ private final boolean isListing;
     }
 
     /** Whether it calls no function that only the engine has. */
-public boolean isSelfSufficient() {
-return !engineFunctions.areUsed();
-}
+    public boolean isSelfSufficient() {
+        return !engineFunctions.areUsed();
+    }
 
-/** Whether the last run lacked some values of the engine's functions, which are now known to a new evaluator of the query. */
-public boolean learns(Function<Relation, List<@Nullable Object[]>> engine) {
-try {
-LeftToEngine.unless(engineFunctions.lacksValues());
-engineFunctions.computeMissing(engine);
-return true;
-} catch (LeftToEngine _) {
-return false;
-} catch (MinitableException failure) {
-// The NULL for a missing value may have led the run to an argument that the query never meets.
-if (!failure.state().code().matches("(22|0A|54).*")) {
-throw failure;
-}
-return false;
-}
-}
+    /** Whether the last run lacked some values of the engine's functions, which are now known to a new evaluator of the query. */
+    public boolean learns(Function<Relation, List<@Nullable Object[]>> engine) {
+        try {
+            LeftToEngine.unless(engineFunctions.lacksValues());
+            engineFunctions.computeMissing(engine);
+            return true;
+        } catch (LeftToEngine _) {
+            return false;
+        } catch (MinitableException failure) {
+            // The NULL for a missing value may have led the run to an argument that the query never meets.
+            if (!failure.state().code().matches("(22|0A|54).*")) {
+                throw failure;
+            }
+            return false;
+        }
+    }
 
-EngineFunctions engineFunctions() {
-return engineFunctions;
-}
+    EngineFunctions engineFunctions() {
+        return engineFunctions;
+    }
 
-Budget.Tally tally() {
+    Budget.Tally tally() {
         return budget.new Tally();
     }
 
@@ -158,7 +158,7 @@ Budget.Tally tally() {
             case Project project -> project(project, keyCount);
             case Aggregation aggregation when aggregation.groupingSets().isEmpty() -> new Grouping(this, aggregation);
             case Windowing windowing -> window(windowing);
-case Relation.Unnest unnest when unnest.arrays().size() == 1 -> unnest(unnest);
+            case Relation.Unnest unnest when unnest.arrays().size() == 1 -> unnest(unnest);
             case Relation.Join join -> new HashJoin(this, join);
             case SetOperation set when set.operator() == SetOperator.UNION && set.all() -> concatenate(set);
             case Sort sort -> new Sorting(this, sort, Long.MAX_VALUE);
@@ -213,27 +213,31 @@ case Relation.Unnest unnest when unnest.arrays().size() == 1 -> unnest(unnest);
     }
 
     private Supplier<Rows> unnest(Relation.Unnest unnest) {
-Supplier<Rows> input = compile(unnest.input());
-Computation array = over(unnest.input()).compile(unnest.scalars().getFirst());
-return () -> {
-List<@Nullable Object[]> repeated = new ArrayList<>();
-Budget.Tally tally = tally();
-for (var row : hold(input.get())) {
-for (Object element : array.valueIn(row) instanceof List<?> elements ? elements : List.of()) {
-tally.hold(row.length + 2);
-repeated.add(Arrays.copyOf(row, row.length + 1));
-repeated.getLast()[row.length] = Operands.of(element, unnest.columns().getLast().type());
-}
-}
-return Rows.of(repeated.iterator());
-};
-}
+        Supplier<Rows> input = compile(unnest.input());
+        Computation array = over(unnest.input()).compile(unnest.scalars().getFirst());
+        return () -> {
+            List<@Nullable Object[]> repeated = new ArrayList<>();
+            Budget.Tally tally = tally();
+            for (var row : hold(input.get())) {
+                for (Object element : array.valueIn(row) instanceof List<?> elements ? elements : List.of()) {
+                    tally.hold(row.length + 2);
+                    repeated.add(Arrays.copyOf(row, row.length + 1));
+                    repeated.getLast()[row.length] =
+                            Operands.of(element, unnest.columns().getLast().type());
+                }
+            }
+            return Rows.of(repeated.iterator());
+        };
+    }
 
-private Supplier<Rows> window(Windowing windowing) {
+    private Supplier<Rows> window(Windowing windowing) {
         Supplier<Rows> input = compile(windowing.input());
         ScalarCompiler scalars = over(windowing.input());
         List<WindowColumn> windows = windowing.windows().stream()
-                .map(window -> new WindowColumn((Scalar.Window) window.value(), scalars))
+                .map(window -> new WindowColumn(
+                        (Scalar.Window) window.value(),
+                        scalars,
+                        windowing.columns().size()))
                 .toList();
         int first = scalars.columns().size();
         return () -> {

@@ -1,19 +1,17 @@
 package io.minitable.sql.evaluate;
-import io.minitable.sql.function.ArrayFunctions;
-import io.minitable.sql.function.Scalars;
 
 import com.google.common.base.Suppliers;
 import io.minitable.engine.function.Recipes;
+import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +31,10 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
                 Object value = Operands.of(constant.value(), constant.type());
                 yield _ -> value;
             }
-            case Scalar.Cast cast -> orByEngine(cast, () -> strict(cast.value(), Conversions.cast(cast.value().type(), cast.type())));
+            case Scalar.Cast cast ->
+                orByEngine(
+                        cast,
+                        () -> strict(cast.value(), Conversions.cast(cast.value().type(), cast.type())));
             case Scalar.Raw raw -> template(raw);
             case Call(String name, List<Scalar> arguments, SqlType type)
             when name.equals(Templates.CAST) ->
@@ -54,8 +55,12 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
             when PlanFunction.RECIPE_SCALE.is(call) ->
                 strict(call.arguments().getFirst(), recipe ->
                         (long) Recipes.evaluate((String) recipe).scale());
-            case Call call when ArrayFunctions.returnsSet(call) -> query.engineFunctions().compile(call, this);
-case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
+            case Call call
+            when ArrayFunctions.returnsSet(call) -> {
+                LeftToEngine.unless(!call.type().kind().isArray());
+                yield query.engineFunctions().compile(call, this);
+            }
+            case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(() -> call(call));
             case Subquery subquery -> subquery(subquery);
             default -> throw new LeftToEngine();
         };
@@ -126,7 +131,8 @@ case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(()
         for (Scalar argument : call.arguments()) {
             LeftToEngine.unless(!argument.type().is(PgType.JSONB));
         }
-        Computation result = Conditionals.compile(call, this).orElseGet(() -> orByEngine(call, () -> Functions.compile(call, this)));
+        Computation result =
+                Conditionals.compile(call, this).orElseGet(() -> orByEngine(call, () -> Functions.compile(call, this)));
         SqlType type = call.type();
         return type.isInteger() || type.is(PgType.NUMERIC) || type.is(PgType.FLOAT8)
                 ? strict(result, value -> Conversions.engineCast(value, type))
@@ -134,16 +140,17 @@ case Call call -> PlanFunction.asTemplate(call).map(this::template).orElseGet(()
     }
 
     /** The calls in templates are untyped, and cannot be printed. */
-private Computation orByEngine(Scalar call, Supplier<Computation> inJava) {
-try {
-return inJava.get();
-} catch (LeftToEngine _) {
-LeftToEngine.unless(!Scalars.contains(call, part -> part instanceof Call && part.type().is(PgType.UNKNOWN)));
-return query.engineFunctions().compile(call, this);
-}
-}
+    private Computation orByEngine(Scalar call, Supplier<Computation> inJava) {
+        try {
+            return inJava.get();
+        } catch (LeftToEngine _) {
+            LeftToEngine.unless(!Scalars.contains(
+                    call, part -> part instanceof Call && part.type().is(PgType.UNKNOWN)));
+            return query.engineFunctions().compile(call, this);
+        }
+    }
 
-/** A function that is NULL if its argument is. */
+    /** A function that is NULL if its argument is. */
     Computation strict(Scalar argument, UnaryOperator<Object> function) {
         return strict(compile(argument), function);
     }
@@ -164,25 +171,6 @@ return query.engineFunctions().compile(call, this);
             Object other = last.valueIn(row);
             return one == null || other == null ? null : function.apply(one, other);
         };
-    }
-
-    Comparator<@Nullable Object[]> order(List<SortKey> keys) {
-        Computation[] values = compile(keys.stream().map(SortKey::value).toList());
-        SortKey[] directions = keys.toArray(SortKey[]::new);
-        return (oneRow, otherRow) -> {
-            int order = 0;
-            for (int i = 0; order == 0 && i < values.length; i++) {
-                order = compare(values[i].valueIn(oneRow), values[i].valueIn(otherRow), directions[i]);
-            }
-            return order;
-        };
-    }
-
-    private static int compare(@Nullable Object one, @Nullable Object other, SortKey key) {
-        if (one == null || other == null) {
-            return Boolean.compare((one == null) != key.nullsFirst(), (other == null) != key.nullsFirst());
-        }
-        return key.descending() ? Operands.compare(other, one) : Operands.compare(one, other);
     }
 
     /** It is run once, when the first row needs it. */

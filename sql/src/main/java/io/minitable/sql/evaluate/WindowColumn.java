@@ -1,11 +1,11 @@
 package io.minitable.sql.evaluate;
 
+import com.google.common.collect.Lists;
 import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.syntax.Frame.Position;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +22,12 @@ final class WindowColumn {
             new Frame.Edge<Scalar>(Position.CURRENT_ROW, null),
             Frame.Exclusion.NO_OTHERS);
 
+    /** About so many rows are worth a core. */
+    private static final int RUN_ROWS = 8_192;
+
     private final Evaluator query;
     private final Computation[] partition;
-    private final Comparator<@Nullable Object[]> order;
+    private final Order order;
     private final Function<Place, @Nullable Object> function;
 
     /** A row of a sorted partition, which moves from the first to the last. Its peers are those that sort equal to it. */
@@ -45,10 +48,11 @@ final class WindowColumn {
         }
     }
 
-    WindowColumn(Scalar.Window window, ScalarCompiler scalars) {
+    /** The rows have so many places, those of all the windows included. */
+    WindowColumn(Scalar.Window window, ScalarCompiler scalars, int width) {
         this.query = scalars.query();
         this.partition = scalars.compile(window.partition());
-        this.order = scalars.order(window.order());
+        this.order = new Order(window.order(), scalars, width);
         Aggregate call = window.function();
         this.function = switch (call.name()) {
             case "row_number" -> place -> place.row + 1L;
@@ -69,20 +73,29 @@ final class WindowColumn {
                     .computeIfAbsent(Computation.keyIn(partition, row), _ -> new ArrayList<>())
                     .add(row);
         }
+        int runLength = Math.ceilDiv(partitions.size() + 1, 1 + rows.size() / RUN_ROWS);
+        List<@Nullable Object[]> filled = new ArrayList<>(rows.size());
+        Cores.map(Lists.partition(List.copyOf(partitions.values()), runLength), run -> filled(run, column))
+                .forEach(filled::addAll);
+        return filled;
+    }
+
+    private List<@Nullable Object[]> filled(List<List<@Nullable Object[]>> partitions, int column) {
         Budget.Tally tally = query.tally();
-        List<@Nullable Object[]> sorted = new ArrayList<>(rows.size());
-        for (List<@Nullable Object[]> members : partitions.values()) {
-            members.sort(order);
+        List<@Nullable Object[]> filled = new ArrayList<>();
+        for (List<@Nullable Object[]> members : partitions) {
+            members.replaceAll(order::keyed);
+            order.sort(members);
             for (var place = new Place(members, tally); place.row < members.size(); place.row++) {
                 tally.step();
                 if (place.row == place.afterPeers) {
                     findPeers(place);
                 }
                 members.get(place.row)[column] = function.apply(place);
+                filled.add(order.plain(members.get(place.row)));
             }
-            sorted.addAll(members);
         }
-        return sorted;
+        return filled;
     }
 
     private void findPeers(Place place) {

@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
 /** One run of a plan, which owns the feeds of its reads and its session in a worker. */
 final class Execution implements AutoCloseable {
     /** A function of another's value takes a run more. */
-private static final int MAX_RUNS = 4;
+    private static final int MAX_RUNS = 4;
 
-private final WorkerSession session;
+    private final WorkerSession session;
     private final Cancellation cancellation;
     private final Inputs inputs = new Inputs();
     private final Map<String, MinitableException> failedReads = new LinkedHashMap<>();
     private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
     private boolean usesEngine;
-private boolean readsByKey;
+    private boolean readsByKey;
 
     Execution(WorkerSession session, Cancellation cancellation) {
         this.session = session;
@@ -49,7 +49,7 @@ private boolean readsByKey;
 
     void add(Read read, Feed feed) {
         readsByKey |= read instanceof Read.Rows rows && rows.isPoints();
-add(read.name(), feed);
+        add(read.name(), feed);
     }
 
     /** Gives a read that was added more rows. */
@@ -117,7 +117,10 @@ add(read.name(), feed);
         if (evaluator.isPresent() && evaluator.get().isListing()) {
             return evaluator.get().stream(inputs::stream);
         }
-        return evaluator.flatMap(first -> evaluate(finalQuery, first)).or(() -> overLoneRow(finalQuery)).orElseGet(() -> inEngine(finalQuery));
+        return evaluator
+                .flatMap(first -> evaluate(finalQuery, first))
+                .or(() -> overLoneRow(finalQuery))
+                .orElseGet(() -> inEngine(finalQuery));
     }
 
     private Rows queryAsItIs(Relation query) {
@@ -129,22 +132,24 @@ add(read.name(), feed);
     }
 
     /** Values that were read by key seldom come again, so they are not worth remembering the engine's functions for. */
-private Optional<Rows> evaluate(Relation query, Evaluator first) {
-Evaluator evaluator = first;
-Optional<Rows> rows = readsByKey && !first.isSelfSufficient() ? Optional.empty() : evaluate(first);
-for (int runs = 1; rows.isEmpty() && runs < MAX_RUNS && evaluator.learns(this::aside); runs++) {
-evaluator = Evaluator.of(query).orElseThrow();
-rows = evaluate(evaluator);
-}
-return rows;
-}
+    private Optional<Rows> evaluate(Relation query, Evaluator first) {
+        Evaluator evaluator = first;
+        Optional<Rows> rows = readsByKey && !first.isSelfSufficient() ? Optional.empty() : evaluate(first);
+        for (int runs = 1; rows.isEmpty() && runs < MAX_RUNS && evaluator.learns(this::aside); runs++) {
+            evaluator = Evaluator.of(query).orElseThrow();
+            rows = evaluate(evaluator);
+        }
+        return rows;
+    }
 
-/** The rows of a query that needs no reads. */
-private List<@Nullable Object[]> aside(Relation query) {
-return interruptibly(() -> Rows.of(session.queryValues(DuckDbSql.query(query))).toList());
-}
+    /** The rows of a query that needs no reads. */
+    private List<@Nullable Object[]> aside(Relation query) {
+        return interruptibly(
+                () -> Rows.of(session.queryValues(DuckDbSql.query(query))).toList());
+    }
 
-@SuppressWarnings("ThreadPriorityCheck") // Sessions run on virtual threads, which nothing else takes off their cores.
+    @SuppressWarnings(
+            "ThreadPriorityCheck") // Sessions run on virtual threads, which nothing else takes off their cores.
     private Optional<Rows> evaluate(Evaluator evaluator) {
         if (!inputs.holdAll()) {
             return Optional.empty();

@@ -1,12 +1,12 @@
 package io.minitable.sql.execute;
-import io.minitable.sql.fetch.Cancellation;
-import java.util.concurrent.CompletableFuture;
-import io.minitable.sql.fetch.Feed;
-import java.util.IdentityHashMap;
-import io.minitable.sql.plan.JoinedPlan;
 
-import java.util.function.Function;
+import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.Feed;
+import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Read;
+import java.util.IdentityHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Starts the reads of samples that wait for no side all at once, so that a query with several takes as long as its longest. */
 final class ReadAhead implements AutoCloseable {
@@ -20,11 +20,15 @@ final class ReadAhead implements AutoCloseable {
         this.fetcher = fetcher;
         this.cancellation = cancellation;
         plan.plan().reads().stream()
-                .filter(read -> read instanceof Read.Partial partial && partial.rate() != null && partial.fragment().aggregated() && partial.fragment().joins().isEmpty())
+                .filter(read -> read instanceof Read.Partial partial
+                        && partial.rate() != null
+                        && partial.fragment().aggregated()
+                        && partial.fragment().joins().isEmpty())
                 // The query's own thread makes the first.
                 .skip(1)
                 .limit(MAX_READS)
-                .forEach(read -> started.put(read, CompletableFuture.supplyAsync(() -> fetcher.apply(read), Thread::startVirtualThread)));
+                .forEach(read -> started.put(
+                        read, CompletableFuture.supplyAsync(() -> fetcher.apply(read), Thread::startVirtualThread)));
     }
 
     Feed fetch(Read read) {

@@ -57,7 +57,9 @@ public final class RowExpressions {
             }
             query = digits.relation();
         }
-        return Evaluator.of(query).filter(Evaluator::isSelfSufficient).map(evaluator -> new RowExpressions(evaluator, outputs, inputs.size()));
+        return Evaluator.of(query)
+                .filter(Evaluator::isSelfSufficient)
+                .map(evaluator -> new RowExpressions(evaluator, outputs, inputs.size()));
     }
 
     /** The rows of {@code VALUES} or of a {@code SELECT} without {@code FROM}, if they can be computed here. */

@@ -40,8 +40,8 @@ final class WatermarkChoice {
     private final long startNanos = System.nanoTime();
     private long patienceStartNanos = startNanos;
 
-/** A reading that was taken for this query a moment ago, and that its first attempt can use. */
-private @Nullable WatermarkReading justRead;
+    /** A reading that was taken for this query a moment ago, and that its first attempt can use. */
+    private @Nullable WatermarkReading justRead;
 
     private final long patienceNanos;
 
@@ -107,18 +107,18 @@ private @Nullable WatermarkReading justRead;
                     "the watermark %d has not reached %d, at which this connection has read another table"
                             .formatted(lowest(reading), earlier),
                     "minitable.samples shows each sample's watermark. SET minitable.on_stale = 'mark' to get the answer anyway.");
-}
-justRead = reading;
-}
+        }
+        justRead = reading;
+    }
 
-private long catchUpNanos() {
+    private long catchUpNanos() {
         return Math.min(CATCH_UP.toMillis(), settings.maxStaleness().toMillis() / 2) * 1_000_000;
     }
 
     /** If an earlier attempt found a shard unreachable, that is the better explanation of a stale watermark. */
     SampleView choose(@Nullable MinitableException earlier) {
         SampleView view = choose(justRead == null ? current() : justRead);
-justRead = null;
+        justRead = null;
         Freshness freshness = Freshness.now(view, settings);
         if (earlier != null && freshness.isStale() && !settings.markStale()) {
             throw earlier;

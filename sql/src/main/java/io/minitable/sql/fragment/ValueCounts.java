@@ -1,7 +1,4 @@
 package io.minitable.sql.fragment;
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -10,7 +7,10 @@ import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Template;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
@@ -108,60 +108,60 @@ public final class ValueCounts {
     }
 
     /** Reads a state whose codes are not wide. */
-public static void decode(byte[] state, Entries entries) {
-for (var entry = new Cursor(state, false); entry.next(); ) {
-entries.add(entry.code, entry.count);
-}
-}
+    public static void decode(byte[] state, Entries entries) {
+        for (var entry = new Cursor(state, false); entry.next(); ) {
+            entries.add(entry.code, entry.count);
+        }
+    }
 
-/** Steps through a state. A loop over millions of entries is several times faster with it than with a callback. */
-public static final class Cursor {
-private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    /** Steps through a state. A loop over millions of entries is several times faster with it than with a callback. */
+    public static final class Cursor {
+        private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-private final byte[] state;
-private final boolean wide;
-private int at;
-private long code;
-private long secondHalf;
-private long count;
+        private final byte[] state;
+        private final boolean wide;
+        private int at;
+        private long code;
+        private long secondHalf;
+        private long count;
 
-public Cursor(byte[] state, boolean wide) {
-this.state = state;
-this.wide = wide;
-}
+        public Cursor(byte[] state, boolean wide) {
+            this.state = state;
+            this.wide = wide;
+        }
 
-/** Moves to the next entry, if there is one. */
-public boolean next() {
-if (at == state.length) {
-return false;
-}
-code = nextLong();
-secondHalf = wide ? nextLong() : 0;
-count = Byte.toUnsignedInt(state[at++]);
-if (count == LONG_COUNT) {
-count = nextLong();
-}
-return true;
-}
+        /** Moves to the next entry, if there is one. */
+        public boolean next() {
+            if (at == state.length) {
+                return false;
+            }
+            code = nextLong();
+            secondHalf = wide ? nextLong() : 0;
+            count = Byte.toUnsignedInt(state[at++]);
+            if (count == LONG_COUNT) {
+                count = nextLong();
+            }
+            return true;
+        }
 
-private long nextLong() {
-at += Long.BYTES;
-return (long) LONGS.get(state, at - Long.BYTES);
-}
+        private long nextLong() {
+            at += Long.BYTES;
+            return (long) LONGS.get(state, at - Long.BYTES);
+        }
 
-public long code() {
-return code;
-}
+        public long code() {
+            return code;
+        }
 
-/** It is 0 unless the code is wide. */
-public long secondHalf() {
-return secondHalf;
-}
+        /** It is 0 unless the code is wide. */
+        public long secondHalf() {
+            return secondHalf;
+        }
 
-public long count() {
-return count;
-}
-}
+        public long count() {
+            return count;
+        }
+    }
 
     /** At least as many as the state has. */
     public static int mostEntries(byte[] state, boolean wide) {

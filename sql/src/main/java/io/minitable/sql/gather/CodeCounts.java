@@ -1,10 +1,9 @@
 package io.minitable.sql.gather;
 
-import io.minitable.sql.fragment.ValueCounts;
 import java.util.Arrays;
 
 /** Adds up the counts of codes, in a hash table that is used for one group after another. */
-final class CodeCounts  {
+final class CodeCounts {
     private static final long SPREAD = 0xd1342543de82ef95L;
     private static final int LEAST_SLOTS = 16;
     private static final int STRIDE = 3;
@@ -76,12 +75,12 @@ final class CodeCounts  {
         return table[slotOf(code, 0) + COUNT];
     }
 
-/** Adds each code to the place of its count, or to the last place if that is larger. The first place is left meaningless. */
-void countByTimes(long[] frequencies) {
-for (int slot = COUNT; slot < length; slot += STRIDE) {
-frequencies[(int) Math.min(table[slot], frequencies.length - 1)]++;
-}
-}
+    /** Adds each code to the place of its count, or to the last place if that is larger. The first place is left meaningless. */
+    void countByTimes(long[] frequencies) {
+        for (int slot = COUNT; slot < length; slot += STRIDE) {
+            frequencies[(int) Math.min(table[slot], frequencies.length - 1)]++;
+        }
+    }
 
     /** Of codes that are not wide. */
     long[] sortedCodes() {

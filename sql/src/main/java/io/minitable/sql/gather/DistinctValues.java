@@ -1,13 +1,13 @@
 package io.minitable.sql.gather;
-import java.util.Arrays;
-import io.minitable.sql.evaluate.Cores;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.minitable.sql.fragment.ValueCounts;
-import com.google.common.collect.Lists;
-import java.util.IntSummaryStatistics;
 
+import com.google.common.collect.Lists;
+import io.minitable.sql.evaluate.Cores;
+import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.fragment.ValueCounts.Cursor;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Counts the distinct values of some states. A table of a million codes misses the processor's caches at every step, so
@@ -86,7 +86,8 @@ final class DistinctValues {
         } else {
             int slices = Math.min(MAX_SLICES, Integer.highestOneBit(2 * entries / SLICE_ENTRIES));
             List<Sliced> sliced = Cores.map(states, state -> Sliced.of(state, wide, slices));
-            List<List<Integer>> runs = Lists.partition(IntStream.range(0, slices).boxed().toList(), SLICES_IN_A_RUN);
+            List<List<Integer>> runs =
+                    Lists.partition(IntStream.range(0, slices).boxed().toList(), SLICES_IN_A_RUN);
             for (long[] ofRun : Cores.map(runs, run -> merged(sliced, run, most))) {
                 Arrays.setAll(frequencies, times -> frequencies[times] + ofRun[times]);
             }
@@ -102,7 +103,8 @@ final class DistinctValues {
         long[] frequencies = new long[most + 2];
         var table = new CodeCounts();
         for (int slice : slices) {
-            IntSummaryStatistics sizes = states.stream().mapToInt(state -> state.size(slice)).summaryStatistics();
+            IntSummaryStatistics sizes =
+                    states.stream().mapToInt(state -> state.size(slice)).summaryStatistics();
             table.reset((int) Math.min(sizes.getSum(), 4L * sizes.getMax()));
             states.forEach(state -> state.addTo(table, slice));
             table.countByTimes(frequencies);

@@ -28,6 +28,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -192,6 +193,29 @@ record CutGroups(Reads reads) {
         return summaries.size() == estimate.children().size() - 1
                 ? Optional.of(new Rank.Distinct(fragment.outputs().size() + rows, summaries, fraction.doubleValue()))
                 : Optional.empty();
+    }
+
+    /** A filter may keep only the first places of a ranking of all the groups, which no later group has a part in. */
+    void ranked(Filter filter) {
+        if (filter.input() instanceof Relation.Windowing(Relation groups, List<Binding> windows)
+                && windows.size() == 1
+                && windows.getFirst() instanceof Binding(Variable place, Scalar.Window window)
+                && Set.of("row_number", "rank").contains(window.function().name())
+                && window.partition().isEmpty()
+                && !window.order().isEmpty()) {
+            first(new Sort(groups, window.order()), lastPlace(filter, place));
+        }
+    }
+
+    /** The largest number that the filter lets a column have, or {@link Long#MAX_VALUE}. */
+    static long lastPlace(Filter filter, Variable place) {
+        return Scalars.conjuncts(filter.condition()).stream()
+                .flatMap(condition -> Conditions.comparison(condition).stream())
+                .filter(test ->
+                        test.operand().equals(place) && Set.of("=", "<", "<=").contains(test.operator()))
+                .mapToLong(test -> Math.max(0, ((Number) test.constant()).longValue()))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     void having(Filter filter) {

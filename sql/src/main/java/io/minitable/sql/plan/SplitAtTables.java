@@ -60,6 +60,7 @@ record SplitAtTables(Reads reads) {
         Relation split = pushed.orElseGet(() -> splitInputs(narrowed(relation, needed), needed));
         if (split instanceof Filter filter) {
             new CutGroups(reads).having(filter);
+            new CutGroups(reads).ranked(filter);
         }
         return split;
     }
@@ -154,13 +155,7 @@ record SplitAtTables(Reads reads) {
                 || !window.function().name().equals("row_number")) {
             return Optional.empty();
         }
-        long count = Scalars.conjuncts(filter.condition()).stream()
-                .flatMap(condition -> Conditions.comparison(condition).stream())
-                .filter(test ->
-                        test.operand().equals(place) && Set.of("=", "<", "<=").contains(test.operator()))
-                .mapToLong(test -> Math.max(0, ((Number) test.constant()).longValue()))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        long count = CutGroups.lastPlace(filter, place);
         Set<Variable> below = Trees.variables(List.of(filter.condition(), window));
         below.addAll(needed);
         return Pipeline.of(windowing.input())

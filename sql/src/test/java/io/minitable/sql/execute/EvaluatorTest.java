@@ -29,9 +29,9 @@ class EvaluatorTest extends OnCrawlTables {
                 "SELECT code, coalesce(n, 0) FROM langs LEFT JOIN (SELECT lang, count(*) n FROM docs GROUP BY 1) d ON lang = code ORDER BY 1",
                 "SELECT 'ok', count(*) FROM docs WHERE ok UNION ALL SELECT 'all', count(*) FROM docs ORDER BY 1",
                 "SELECT max(n) FROM (SELECT lang, count(*) n FROM docs GROUP BY 1) d",
-"SELECT upper(to_char(date_trunc('hour', fetched), 'Dy HH24')), coalesce(initcap(lang), 'none'), count(*) FROM docs GROUP BY date_trunc('hour', fetched), lang",
-"SELECT day::date - 1, coalesce(n, 0) FROM generate_series(timestamp '2025-12-30', '2026-01-05', '1 day') day LEFT JOIN (SELECT fetched::date d, count(*) n FROM docs GROUP BY 1) t ON d = day::date",
-"SELECT lang, CASE WHEN length(lang) IS NULL THEN length(lang || 'x') ELSE 6 / length(lang) END, (SELECT lower(max(host)) FROM docs), count(*) FROM docs GROUP BY 1"
+                "SELECT upper(to_char(date_trunc('hour', fetched), 'Dy HH24')), coalesce(initcap(lang), 'none'), count(*) FROM docs GROUP BY date_trunc('hour', fetched), lang",
+                "SELECT day::date - 1, coalesce(n, 0) FROM generate_series(timestamp '2025-12-30', '2026-01-05', '1 day') day LEFT JOIN (SELECT fetched::date d, count(*) n FROM docs GROUP BY 1) t ON d = day::date",
+                "SELECT lang, CASE WHEN length(lang) IS NULL THEN length(lang || 'x') ELSE 6 / length(lang) END, (SELECT lower(max(host)) FROM docs), count(*) FROM docs GROUP BY 1"
             })
     void anOrdinaryPanelNeedsNoEngine(String sql) {
         for (String rate : List.of("100%", "50%", "30%")) {
@@ -62,8 +62,9 @@ class EvaluatorTest extends OnCrawlTables {
             strings = {
                 "SELECT host || i, count(*), avg(bytes) FROM # GROUP BY 1 HAVING count(*) <> 1 ORDER BY 3 DESC, 1 LIMIT 7 OFFSET 2",
                 "SELECT bytes + i * 1000, lang, sum(cost), max(fetched) FROM # GROUP BY 1, 2",
-                "SELECT (score - 30) * (i % 2) * i, cost * i, min(host) FROM # GROUP BY 1, 2 ORDER BY 3, 1, 2",
+                "SELECT (score - 30) * (i % 2) * i, cost * i, min(host) FROM # GROUP BY 1, 2",
                 "SELECT least(n, 9), count(*), round(avg(s), 2), min(k) FROM (SELECT host || i k, count(*) n, sum(cost) s FROM # GROUP BY 1) g GROUP BY 1",
+                "SELECT * FROM (SELECT i, bytes, rank() OVER (PARTITION BY i ORDER BY avg(cost) DESC) r, sum(count(*)) OVER (PARTITION BY bytes) FROM # GROUP BY 1, 2) g WHERE r < 3",
                 "SELECT count(*), count(DISTINCT n) FROM (SELECT bytes, i, count(*) n FROM # GROUP BY 1, 2) g",
                 "SELECT k, a.n - b.n FROM (SELECT bytes * i k, count(*) n FROM # WHERE ok GROUP BY 1) a LEFT JOIN (SELECT bytes * i k, count(*) n FROM # GROUP BY 1) b USING (k) ORDER BY 2, 1 LIMIT 9",
                 "SELECT count(a.k), count(b.k) FROM (SELECT bytes * i k FROM # WHERE ok GROUP BY 1) a FULL JOIN (SELECT bytes + i k FROM # GROUP BY 1) b ON a.k = b.k"

@@ -124,6 +124,8 @@ class SplitQueriesTest extends OnCrawlTables {
                 SELECT host, count(*), max(url) FROM docs # GROUP BY 1 HAVING count(*) >= 40
                 SELECT bytes % 90, ok, sum(score - 20) FROM docs # GROUP BY 1, 2 HAVING sum(score - 20) > 400
                 SELECT count(*) FROM (SELECT DISTINCT host FROM docs # LIMIT 7) t
+                SELECT * FROM (SELECT bytes % 900, rank() OVER (ORDER BY count(*) DESC) place FROM docs # GROUP BY 1) t WHERE place <= 4
+                SELECT * FROM (SELECT bytes, row_number() OVER (ORDER BY avg(cost), bytes) place FROM docs # GROUP BY 1 HAVING count(*) > 2) t WHERE place = 3
                 SELECT bytes + i * 10000, count(DISTINCT host), sum(cost) FROM docs #, generate_series(1, 12) i GROUP BY 1
                 SELECT bytes + i * 10000, count(DISTINCT host), percentile_disc(0.5) WITHIN GROUP (ORDER BY score) FROM docs #, generate_series(1, 12) i GROUP BY 1
                 """.lines();
@@ -168,6 +170,7 @@ class SplitQueriesTest extends OnCrawlTables {
             SELECT DISTINCT ON (lang) lang, url FROM docs ORDER BY 1, bytes    | 3 | 18
             SELECT url, count(*) FROM docs GROUP BY 1 ORDER BY 1 LIMIT 4       | 3 | 12
             SELECT count(part) FROM docs, unnest(string_to_array(url, '/')) part | 3 | 3
+            SELECT * FROM (SELECT host, rank() OVER (ORDER BY count(*) DESC) r FROM docs GROUP BY 1) t WHERE r = 1 | 1 | 10
             SELECT bytes, sum(bytes) FROM docs WHERE bytes > 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1 | 2 | 1000
             """)
     void shardsSendNoMoreThanIsNeeded(String sql, int shards, int maxRows) {
