@@ -20,10 +20,10 @@ import java.util.concurrent.CompletableFuture;
  * The requests that one range of keys may yet apply. They may arrive in any order, and tablets may split, merge or be
  * forced meanwhile. One rule keeps the writes to a key in order: a request names whatever could still come after it. A
  * write names the last one to its key in the window, and the tablet turns it away until that one is applied or has left.
- * A request names those that left in doubt, and the tablet refuses their late copies.
+ * A request names those that were given up, and the tablet refuses their late copies.
  *
  * <p>No other window ever sends under this one's ids, so what it says is finished is so on every tablet. A window that
- * takes over its keys, once it is empty, takes over only its doubts.
+ * takes over its keys, once it is empty, takes over only what it gave up.
  */
 final class RequestWindow {
     /** Tablets remember 16 requests of a client. */
@@ -35,7 +35,7 @@ final class RequestWindow {
     private final Deque<Request> requests = new ArrayDeque<>();
     private final Map<Key, Latest> latest = new HashMap<>();
 
-    /** For each id, the last request that left this window, or one before it, in doubt. */
+    /** For each id, the last request that this window, or one before it, gave up. */
     private final Map<Long, GivenUp> givenUp = new LinkedHashMap<>();
 
     private final Writer writer;
@@ -66,7 +66,7 @@ final class RequestWindow {
         /** Completes once all the requests before this one have finished. */
         final CompletableFuture<Void> oldest = new CompletableFuture<>();
 
-        private final List<Long> idsInDoubt = new ArrayList<>();
+        private final List<Long> idsGivenUp = new ArrayList<>();
         private boolean finished;
 
         private Request(long sequence, List<PendingWrite> writes, Order order, long fingerprint) {
@@ -82,9 +82,9 @@ final class RequestWindow {
                     .anyMatch(pending -> Objects.requireNonNull(latest.get(pending.write.key())).sequence != sequence);
         }
 
-        /** Notes that it is given up while an attempt under this id may yet be applied. */
-        void leaveInDoubt(long id) {
-            idsInDoubt.add(id);
+        /** Notes that it has failed under this id. Even if it was refused, the network may yet deliver a copy. */
+        void giveUp(long id) {
+            idsGivenUp.add(id);
         }
 
         RequestWindow window() {
@@ -112,7 +112,7 @@ final class RequestWindow {
         return givenUp.values();
     }
 
-    /** Takes over the doubts of an empty window that had some of this one's keys. */
+    /** Takes over what was given up by an empty window that had some of this one's keys. */
     void succeed(RequestWindow earlier) {
         earlier.givenUp.values().forEach(this::noteGivenUp);
     }
@@ -152,7 +152,7 @@ final class RequestWindow {
         request.finished = true;
         while (!requests.isEmpty() && requests.getFirst().finished) {
             Request gone = requests.removeFirst();
-            for (long id : gone.idsInDoubt) {
+            for (long id : gone.idsGivenUp) {
                 noteGivenUp(GivenUp.newBuilder()
                         .setClientId(id)
                         .setSequence(gone.sequence)

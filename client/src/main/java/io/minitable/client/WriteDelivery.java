@@ -233,8 +233,8 @@ final class WriteDelivery {
 
     private void fail(Part part, MinitableException cause) {
         MinitableException error = cause;
+        request.giveUp(part.clientId);
         if (part.inDoubt && part.firstSent != 0) {
-            request.leaveInDoubt(part.clientId);
             error = SqlState.OUTCOME_UNKNOWN.error(
                     "the write may or may not have been applied: " + cause.getMessage(), "Read the row to find out.");
         }

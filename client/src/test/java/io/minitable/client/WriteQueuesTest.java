@@ -1,6 +1,7 @@
 package io.minitable.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -248,6 +249,22 @@ class WriteQueuesTest {
 
         assertThat(arrivals.getLast().request.getTabletId()).isEqualTo(2);
         assertThat(arrivals.getLast().request.getGivenUpList()).containsExactly(lateCopy);
+    }
+
+    @Test
+    void aLateCopyOfAWriteThatWasRefusedIsRuledOutAfterASplit() {
+        CompletableFuture<WriteResult> refused = write("a7");
+        arrivals.getFirst().answer.completeExceptionally(new SqlState("53100").error("the disk is full"));
+        world.runFor(A_MOMENT);
+        assertThat(refused).isCompletedExceptionally();
+        splitBehindAWrite('a', "a", "a3", 1);
+
+        var _ = write("a7");
+
+        WriteRequest first = arrivals.getFirst().request;
+        assertThat(arrivals.getLast().request.getGivenUpList())
+                .extracting(WriteRequest.GivenUp::getClientId, WriteRequest.GivenUp::getSequence)
+                .containsExactly(tuple(first.getClientId(), first.getSequence()));
     }
 
     @Test
