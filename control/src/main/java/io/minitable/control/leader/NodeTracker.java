@@ -225,7 +225,8 @@ final class NodeTracker {
                 liveness(id),
                 record.getDraining(),
                 slowServers.isSlow(id),
-                room(id));
+                room(id),
+                vitals.getOrDefault(id, TabletServerReport.getDefaultInstance()).getCapacityBytes());
     }
 
     /** The lowest id of a group that all these servers would know to be younger than their processes. */

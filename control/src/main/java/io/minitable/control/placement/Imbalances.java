@@ -28,11 +28,8 @@ public final class Imbalances {
 
     /** The servers whose load is worth a move. Call it for each pass. */
     public Set<Long> lasting(Layout layout, long nowNanos) {
-        List<Holder> up = layout.holders().stream()
-                .filter(holder -> holder.server.up() && !holder.server.draining())
-                .toList();
-        double meanLoad =
-                up.stream().mapToDouble(holder -> holder.load).average().orElse(0);
+        List<Holder> up = comparable(layout);
+        double meanLoad = meanLoad(up);
         double meanCount = up.stream()
                 .mapToInt(holder -> holder.tabletIds.size())
                 .average()
@@ -57,5 +54,20 @@ public final class Imbalances {
             }
         }
         return lasting;
+    }
+
+    /** A server that is light for lack of room would make all the others look heavy for good. */
+    private static List<Holder> comparable(Layout layout) {
+        List<Holder> up = layout.holders().stream()
+                .filter(holder -> holder.server.up() && !holder.server.draining())
+                .toList();
+        double meanLoad = meanLoad(up);
+        return up.stream()
+                .filter(holder -> holder.load >= meanLoad || layout.shortage(holder) == 0)
+                .toList();
+    }
+
+    private static double meanLoad(List<Holder> holders) {
+        return holders.stream().mapToDouble(holder -> holder.load).average().orElse(0);
     }
 }

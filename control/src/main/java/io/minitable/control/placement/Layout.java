@@ -21,10 +21,17 @@ public final class Layout {
     private static final double SMALL_WRITES_PER_SECOND = 500;
     private static final double TOLERATED_SHARE = 0.1;
 
+    // The two marks on a disk lie at these shares of the way from the mean fullness to a full disk. No move for load passes
+    // the first, and moves for disk begin at the second, so neither kind undoes the other. They are at least 41% and 50%.
+    private static final double ROOM_MARK = 0.05;
+    private static final double CROWDED_MARK = 0.2;
+    private static final double LEAST_MEAN_FULLNESS = 0.375;
+
     private final Map<Long, Holder> holders = new LinkedHashMap<>();
     private final Map<Long, Tablet> tablets = new LinkedHashMap<>();
     private final double typicalBytes;
     private final double typicalWritesPerSecond;
+    private final double meanFullness;
     private double totalWeight;
     private int totalReplicas;
 
@@ -33,6 +40,7 @@ public final class Layout {
         final Server server;
         final Set<Long> tabletIds = new LinkedHashSet<>();
         double load;
+        long bytes;
         int transfers;
         private @Nullable Map<Long, Integer> sharedTablets;
 
@@ -42,6 +50,18 @@ public final class Layout {
 
         long id() {
             return server.id();
+        }
+
+        /** The share of its disk that its tablets would take, with these bytes more. */
+        double fullness(long addedBytes) {
+            return server.capacityBytes() == Server.UNKNOWN_CAPACITY
+                    ? 0
+                    : (double) (bytes + addedBytes) / server.capacityBytes();
+        }
+
+        /** Whether a move that is only for balance may end here. */
+        boolean canReceive(int transfersPerServer) {
+            return server.takesReplicas() && !server.slow() && transfers < transfersPerServer;
         }
     }
 
@@ -57,6 +77,48 @@ public final class Layout {
         typicalBytes = Math.max(SMALL_BYTES, bytes / count);
         typicalWritesPerSecond = Math.max(SMALL_WRITES_PER_SECOND, writesPerSecond / count);
         placed.forEach(this::add);
+        meanFullness = Math.clamp(measureFullness(), LEAST_MEAN_FULLNESS, 1);
+    }
+
+    private double measureFullness() {
+        double bytes = 0;
+        double capacityBytes = 1;
+        for (Holder holder : holders.values()) {
+            if (!holder.server.leaving() && holder.server.capacityBytes() != Server.UNKNOWN_CAPACITY) {
+                bytes += (double) holder.bytes;
+                capacityBytes += (double) holder.server.capacityBytes();
+            }
+        }
+        return bytes / capacityBytes;
+    }
+
+    boolean hasRoom(Holder holder, long addedBytes) {
+        return overMark(holder.fullness(addedBytes), ROOM_MARK) <= 0;
+    }
+
+    /** How far a server is from having room for its own mean replica, as a share of its disk. It is 0 if it has room. */
+    double shortage(Holder holder) {
+        return Math.max(0, overMark(holder.fullness(holder.bytes / Math.max(1, holder.tabletIds.size())), ROOM_MARK));
+    }
+
+    boolean isCrowded(Holder holder) {
+        return overMark(holder.fullness(0), CROWDED_MARK) > 0;
+    }
+
+    /** The difference in fullness between two disks that is not worth a move. */
+    double fullnessTolerance() {
+        return TOLERATED_SHARE * (1 - meanFullness);
+    }
+
+    private double overMark(double fullness, double mark) {
+        return fullness - (meanFullness + mark * (1 - meanFullness));
+    }
+
+    /** Whether a tablet may be moved just for balance. */
+    boolean mayMove(Tablet tablet, int transfersPerServer) {
+        return tablet.freedom() == Tablet.Freedom.FREE
+                && holder(tablet.leader()).transfers < transfersPerServer
+                && tablet.replicas().stream().allMatch(id -> holder(id).server.up());
     }
 
     /** Counts a copy of a tablet that {@code serverId} is sending or receiving. */
@@ -95,7 +157,7 @@ public final class Layout {
         Holder holder = holders.get(serverId);
         return holder != null
                 ? holder
-                : new Holder(new Server(serverId, "", Server.Liveness.GONE, false, false, Server.Room.NONE));
+                : new Holder(new Server(serverId, "", Server.Liveness.GONE, false, false, Server.Room.NONE, Server.UNKNOWN_CAPACITY));
     }
 
     List<Holder> holdersOf(Tablet tablet) {
@@ -143,6 +205,7 @@ public final class Layout {
         for (long serverId : tablet.replicas()) {
             Holder holder = holder(serverId);
             holder.load += weight;
+            holder.bytes += sign * tablet.bytes();
             totalWeight += weight;
             totalReplicas += sign;
             if (sign > 0) {

@@ -10,6 +10,7 @@ public record Move(long tabletId, List<Long> replicas, Reason reason) {
         REPAIR,
         DRAIN,
         SPREAD,
+        DISK,
         BALANCE,
         OPERATOR
     }

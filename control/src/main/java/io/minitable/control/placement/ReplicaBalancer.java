@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Evens out the servers' load. Each light server in turn pulls one replica from a heavier one,
- * preferring tablets whose other replicas are already its peers.
+ * Relieves crowded disks, and then evens out the servers' load. Each light server in turn pulls one replica that it has
+ * room for from a heavier one, preferring tablets whose other replicas are already its peers.
  */
 public final class ReplicaBalancer {
     /** How many of the heaviest servers a light one looks at, besides its peers. */
@@ -37,21 +37,17 @@ public final class ReplicaBalancer {
     }
 
     public List<Move> plan() {
+        List<Move> moves = new ArrayList<>(new DiskBalancer(layout, transfersPerServer).plan(MAX_MOVES_PER_PASS));
         List<Holder> lightestFirst = layout.holders().stream()
                 .filter(holder -> holder.server.up())
                 .sorted(Comparator.comparingDouble(holder -> holder.load))
                 .toList();
-        List<Move> moves = new ArrayList<>();
         for (Holder target : lightestFirst) {
-            if (moves.size() < MAX_MOVES_PER_PASS && canReceive(target)) {
+            if (moves.size() < MAX_MOVES_PER_PASS && target.canReceive(transfersPerServer)) {
                 pull(target, lightestFirst.reversed()).ifPresent(moves::add);
             }
         }
         return moves;
-    }
-
-    private boolean canReceive(Holder holder) {
-        return holder.server.takesReplicas() && !holder.server.slow() && holder.transfers < transfersPerServer;
     }
 
     private Optional<Move> pull(Holder target, List<Holder> heaviestFirst) {
@@ -78,15 +74,12 @@ public final class ReplicaBalancer {
     }
 
     private void addOptions(Tablet tablet, Holder target, double heavy, List<Option> options) {
-        if (tablet.freedom() != Tablet.Freedom.FREE
+        if (!layout.mayMove(tablet, transfersPerServer)
                 || tablet.replicas().contains(target.id())
-                || layout.holder(tablet.leader()).transfers >= transfersPerServer) {
+                || !layout.hasRoom(target, tablet.bytes())) {
             return;
         }
         List<Holder> holders = layout.holdersOf(tablet);
-        if (!holders.stream().allMatch(holder -> holder.server.up())) {
-            return;
-        }
         for (Holder source : holders) {
             List<Holder> kept = new ArrayList<>(holders);
             kept.remove(source);

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Picks the server for one more replica: on another host, lightly loaded, and in a copyset with the
+ * Picks the server for one more replica: on another host, with room on its disk, lightly loaded, and in a copyset with the
  * tablet's other replicas.
  *
  * <p>Copysets are not stored. They emerge from a preference: a server meets strangers until it has
@@ -22,13 +22,14 @@ final class ReplicaChooser {
 
     private static final Comparator<Rank> BEST_FIRST = Comparator.comparing(Rank::silent)
             .thenComparingInt(Rank::sharedHosts)
+            .thenComparingDouble(Rank::shortage)
             .thenComparing(Rank::loaded)
             .thenComparingInt(Rank::copysetCost)
             .thenComparingDouble(rank -> rank.holder().load);
 
     private final Layout layout;
 
-    private record Rank(Holder holder, boolean silent, int sharedHosts, boolean loaded, int copysetCost) {}
+    private record Rank(Holder holder, boolean silent, int sharedHosts, double shortage, boolean loaded, int copysetCost) {}
 
     ReplicaChooser(Layout layout) {
         this.layout = layout;
@@ -41,7 +42,7 @@ final class ReplicaChooser {
         for (Holder holder : eligible) {
             if (!kept.contains(holder)) {
                 candidates.add(holder);
-                lightest = holder.server.takesReplicas() ? Math.min(lightest, holder.load) : lightest;
+                lightest = holder.server.takesReplicas() && layout.shortage(holder) == 0 ? Math.min(lightest, holder.load) : lightest;
             }
         }
         double heavy = lightest + layout.tolerance();
@@ -50,6 +51,7 @@ final class ReplicaChooser {
                         holder,
                         !holder.server.takesReplicas(),
                         sharedHosts(holder, kept),
+                        layout.shortage(holder),
                         holder.load > heavy,
                         copysetCost(holder, kept)))
                 .min(BEST_FIRST)

@@ -6,8 +6,10 @@ package io.minitable.control.placement;
  * @param host servers with the same host fail together
  * @param draining an operator wants every replica off it
  * @param slow it answers much later than the others, so it should not lead
+ * @param capacityBytes what its disk could hold of tablets, those that it has included, or {@link #UNKNOWN_CAPACITY}
  */
-public record Server(long id, String host, Liveness liveness, boolean draining, boolean slow, Room room) {
+public record Server(long id, String host, Liveness liveness, boolean draining, boolean slow, Room room, long capacityBytes) {
+    public static final long UNKNOWN_CAPACITY = 0;
 
     /** What the controllers make of a server's heartbeats. */
     public enum Liveness {
@@ -28,7 +30,7 @@ public record Server(long id, String host, Liveness liveness, boolean draining, 
     }
 
     public static Server healthy(long id, String host) {
-        return new Server(id, host, Liveness.UP, false, false, Room.AMPLE);
+        return new Server(id, host, Liveness.UP, false, false, Room.AMPLE, UNKNOWN_CAPACITY);
     }
 
     public boolean up() {

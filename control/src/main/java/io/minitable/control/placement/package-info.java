@@ -8,7 +8,8 @@
  *
  * <ul>
  *   <li>No decision puts two replicas of a tablet on one host while another host could take one.
- *   <li>A move for balance leaves its target lighter than its source was, so balancing ends.
+ *   <li>A move for load leaves its target lighter than its source was, and with room on its disk. A move for disk leaves
+ *       its target emptier than its source was. So balancing ends.
  *   <li>A server takes part in a bounded number of moves at once.
  * </ul>
  */

@@ -2,11 +2,13 @@ package io.minitable.control.placement;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /** Servers and tablets on which every decision takes effect at once. */
@@ -26,6 +28,24 @@ final class ModelCluster {
         return this;
     }
 
+    ModelCluster addDisks(long... capacities) {
+        for (long capacity : capacities) {
+            long id = servers.size() + 1L;
+            servers.put(id, new Server(id, "host-" + id, Server.Liveness.UP, false, false, Server.Room.AMPLE, capacity));
+        }
+        return this;
+    }
+
+    ModelCluster resize(ToLongFunction<Tablet> bytes) {
+        changeAll(old -> new Tablet(
+                old.id(), old.replicas(), old.leader(), bytes.applyAsLong(old), old.writesPerSecond(), old.freedom()));
+        return this;
+    }
+
+    DoubleSummaryStatistics fullness() {
+        return layout().holders().stream().mapToDouble(holder -> holder.fullness(0)).summaryStatistics();
+    }
+
     ModelCluster createTablets(int count) {
         TablePlacer.place(layout(), count, 3, TablePlacer.USUAL_TEAM_SERVERS).forEach(replicas -> put(replicas, 0));
         return this;
@@ -38,8 +58,8 @@ final class ModelCluster {
     }
 
     void mark(long serverId, Server.Liveness liveness, boolean draining, boolean slow) {
-        String host = servers.get(serverId).host();
-        servers.put(serverId, new Server(serverId, host, liveness, draining, slow, Server.Room.AMPLE));
+        Server old = servers.get(serverId);
+        servers.put(serverId, new Server(serverId, old.host(), liveness, draining, slow, old.room(), old.capacityBytes()));
         tablets.replaceAll((id, tablet) -> with(tablet, tablet.replicas(), tablet.leader()));
     }
 

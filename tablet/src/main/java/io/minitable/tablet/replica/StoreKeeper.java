@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import com.google.common.math.LongMath;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Environment;
@@ -142,6 +143,11 @@ public final class StoreKeeper {
 
     public long freeBytes() {
         return health.freeBytes();
+    }
+
+    /** What the store could grow to before writes are refused. It is at least 1. */
+    public long capacityBytes() {
+        return Math.max(1, LongMath.saturatedAdd(health.usedBytes(), health.freeBytes() - settings.reservedDiskBytes()));
     }
 
     /** The reserve is for flushes, compactions and deletions, which are what can make room again. */

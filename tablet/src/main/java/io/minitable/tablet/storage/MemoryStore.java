@@ -122,7 +122,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public StoreHealth health() {
-        return new StoreHealth(backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE, "nothing", freeBytes);
+        return new StoreHealth(backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE, "nothing", 0, freeBytes);
     }
 
     @Override

@@ -16,8 +16,10 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Env;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
 
 /**
@@ -39,6 +41,7 @@ final class RocksDatabase implements AutoCloseable {
     private final Set<Action> releases = ConcurrentHashMap.newKeySet();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final RocksTuning tuning;
+    private final SstFileManager files;
     private final RocksDB rocks;
     private volatile boolean corrupt;
 
@@ -52,7 +55,8 @@ final class RocksDatabase implements AutoCloseable {
                 .map(space -> new ColumnFamilyDescriptor(name(space), tuning.family(space)))
                 .toList();
         try {
-            rocks = RocksDB.open(tuning.database(), directory.toString(), descriptors, families);
+            files = tuning.own(new SstFileManager(Env.getDefault()));
+            rocks = RocksDB.open(tuning.database().setSstFileManager(files), directory.toString(), descriptors, families);
         } catch (RocksDBException e) {
             tuning.close();
             throw translate(e);
@@ -72,6 +76,11 @@ final class RocksDatabase implements AutoCloseable {
 
     List<ColumnFamilyHandle> families() {
         return families;
+    }
+
+    /** Inside a call: the bytes of all table files, with those that compactions have written so far. */
+    long fileBytes() {
+        return files.getTotalSize();
     }
 
     boolean corrupt() {

@@ -203,6 +203,7 @@ public final class RocksStore implements Store {
                     RocksTuning.backlog(buffers, files, inDebt),
                     buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20)
                             + " MB to merge",
+                    open.fileBytes(),
                     directory.toFile().getUsableSpace());
         });
     }
