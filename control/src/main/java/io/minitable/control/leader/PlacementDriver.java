@@ -130,7 +130,7 @@ final class PlacementDriver {
     private final class Picture {
         final List<Server> servers = nodes.servers(NodeRole.TABLET);
         final Map<Long, Tablet> placed = new LinkedHashMap<>();
-        final List<Long> transferring = new ArrayList<>();
+        final List<Layout.Transfer> transferring = new ArrayList<>();
 
         void add(TableTablets table, TabletEntry entry) {
             if (!table.isRetired()) {
@@ -140,7 +140,7 @@ final class PlacementDriver {
 
         Layout layout() {
             Layout layout = new Layout(servers, placed.values());
-            transferring.forEach(layout::countTransfer);
+            transferring.forEach(layout::count);
             return layout;
         }
     }
@@ -204,7 +204,7 @@ final class PlacementDriver {
         return leader.isPresent();
     }
 
-    private Tablet picture(TabletDescriptor tablet, List<Long> transferring) {
+    private Tablet picture(TabletDescriptor tablet, List<Layout.Transfer> transferring) {
         long nowNanos = term.nowNanos();
         TabletStatus status = tablets.status(tablet.getTabletId());
         long leader = tablets.leader(tablet).map(NodeRef::getId).orElse(Tablet.NO_LEADER);
@@ -213,7 +213,7 @@ final class PlacementDriver {
         if (move != null) {
             for (long target : move.replicas()) {
                 if (!replicas.contains(target)) {
-                    transferring.addAll(List.of(target, leader));
+                    transferring.add(new Layout.Transfer(leader, target));
                 }
             }
             replicas = move.replicas();

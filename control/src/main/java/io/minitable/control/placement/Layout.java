@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * decision of the same pass sees the effect.
  */
 public final class Layout {
+    static final double EMPTY_WEIGHT = 0.2;
+
     /** Below these means, differences in size or load are noise and only the count matters. */
     private static final double SMALL_BYTES = 64 << 20;
 
@@ -41,7 +43,8 @@ public final class Layout {
         final Set<Long> tabletIds = new LinkedHashSet<>();
         double load;
         long bytes;
-        int transfers;
+        int incoming;
+        int outgoing;
         private @Nullable Map<Long, Integer> sharedTablets;
 
         Holder(Server server) {
@@ -50,6 +53,10 @@ public final class Layout {
 
         long id() {
             return server.id();
+        }
+
+        int transfers() {
+            return incoming + outgoing;
         }
 
         /** The share of its disk that its tablets would take, with these bytes more. */
@@ -61,7 +68,7 @@ public final class Layout {
 
         /** Whether a move that is only for balance may end here. */
         boolean canReceive(int transfersPerServer) {
-            return server.takesReplicas() && !server.slow() && transfers < transfersPerServer;
+            return server.takesReplicas() && !server.slow() && transfers() < transfersPerServer;
         }
     }
 
@@ -117,13 +124,16 @@ public final class Layout {
     /** Whether a tablet may be moved just for balance. */
     boolean mayMove(Tablet tablet, int transfersPerServer) {
         return tablet.freedom() == Tablet.Freedom.FREE
-                && holder(tablet.leader()).transfers < transfersPerServer
+                && holder(tablet.leader()).transfers() < transfersPerServer
                 && tablet.replicas().stream().allMatch(id -> holder(id).server.up());
     }
 
-    /** Counts a copy of a tablet that {@code serverId} is sending or receiving. */
-    public void countTransfer(long serverId) {
-        holder(serverId).transfers++;
+    /** A copy of a tablet that is on its way. */
+    public record Transfer(long from, long to) {}
+
+    public void count(Transfer transfer) {
+        holder(transfer.from()).outgoing++;
+        holder(transfer.to()).incoming++;
     }
 
     public Collection<Tablet> tablets() {
@@ -136,7 +146,7 @@ public final class Layout {
     }
 
     /** Worked out on first use, since a pass over a balanced cluster never asks. */
-    Set<Long> peers(Holder holder) {
+    private Map<Long, Integer> sharedTablets(Holder holder) {
         Map<Long, Integer> shared = holder.sharedTablets;
         if (shared == null) {
             shared = new LinkedHashMap<>();
@@ -145,7 +155,15 @@ public final class Layout {
                 share(holder, tablet(tabletId), 1);
             }
         }
-        return shared.keySet();
+        return shared;
+    }
+
+    Set<Long> peers(Holder holder) {
+        return sharedTablets(holder).keySet();
+    }
+
+    int sharedTablets(Holder holder, Holder other) {
+        return sharedTablets(holder).getOrDefault(other.id(), 0);
     }
 
     Collection<Holder> holders() {
@@ -172,7 +190,7 @@ public final class Layout {
 
     /** What a replica costs its server: 1 for the mean tablet of a busy cluster, 0.2 when empty and idle. */
     double weight(Tablet tablet) {
-        return 0.2 + 0.2 * tablet.bytes() / typicalBytes + 0.6 * tablet.writesPerSecond() / typicalWritesPerSecond;
+        return EMPTY_WEIGHT + 0.2 * tablet.bytes() / typicalBytes + 0.6 * tablet.writesPerSecond() / typicalWritesPerSecond;
     }
 
     /** The difference in load between two servers that is not worth a move. */
@@ -191,8 +209,7 @@ public final class Layout {
         List<Long> replicas = wanted.stream().map(Holder::id).toList();
         for (long serverId : replicas) {
             if (!tablet.replicas().contains(serverId)) {
-                countTransfer(serverId);
-                countTransfer(tablet.leader());
+                count(new Transfer(tablet.leader(), serverId));
             }
         }
         account(tablet, -1);

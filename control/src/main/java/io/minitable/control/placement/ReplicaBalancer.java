@@ -57,7 +57,7 @@ public final class ReplicaBalancer {
             if (holder.load <= heavy || sources.size() == HEAVY_SOURCES) {
                 break;
             }
-            if (holder.transfers < transfersPerServer && isUneven(holder, target)) {
+            if (holder.transfers() < transfersPerServer && isUneven(holder, target)) {
                 sources.add(holder);
             }
         }

@@ -14,7 +14,8 @@ import java.util.Set;
  *
  * <p>Copysets are not stored. They emerge from a preference: a server meets strangers until it has
  * {@link #WANTED_PEERS}, and after that stays among those it knows. So a change of membership moves
- * no tablet that it does not have to.
+ * no tablet that it does not have to. Among equals it picks the peer that shares the fewest tablets, so that all of a
+ * lost server's peers have copies to give.
  */
 final class ReplicaChooser {
     /** Three copysets a server: a failure's load spreads over six others. */
@@ -25,11 +26,12 @@ final class ReplicaChooser {
             .thenComparingDouble(Rank::shortage)
             .thenComparing(Rank::loaded)
             .thenComparingInt(Rank::copysetCost)
-            .thenComparingDouble(rank -> rank.holder().load);
+            .thenComparingLong(rank -> Math.round(rank.holder().load / Layout.EMPTY_WEIGHT))
+            .thenComparingInt(Rank::sharedTablets);
 
     private final Layout layout;
 
-    private record Rank(Holder holder, boolean silent, int sharedHosts, double shortage, boolean loaded, int copysetCost) {}
+    private record Rank(Holder holder, boolean silent, int sharedHosts, double shortage, boolean loaded, int copysetCost, int sharedTablets) {}
 
     ReplicaChooser(Layout layout) {
         this.layout = layout;
@@ -53,9 +55,18 @@ final class ReplicaChooser {
                         sharedHosts(holder, kept),
                         layout.shortage(holder),
                         holder.load > heavy,
-                        copysetCost(holder, kept)))
+                        copysetCost(holder, kept),
+                        sharedTablets(holder, kept)))
                 .min(BEST_FIRST)
                 .map(Rank::holder);
+    }
+
+    private int sharedTablets(Holder candidate, List<Holder> kept) {
+        int shared = 0;
+        for (Holder other : kept) {
+            shared += layout.sharedTablets(other, candidate);
+        }
+        return shared;
     }
 
     static int sharedHosts(Holder candidate, List<Holder> kept) {

@@ -60,7 +60,7 @@ public final class ReplicaRepairer {
         List<Holder> kept = layout.holdersOf(tablet);
         firstGone(tablet).ifPresent(gone -> kept.removeIf(holder -> holder.id() == gone.id()));
         while (kept.size() < replicaCount) {
-            Optional<Holder> target = target(tablet, kept);
+            Optional<Holder> target = urgentTarget(tablet, kept);
             if (target.isEmpty()) {
                 return Optional.empty();
             }
@@ -109,15 +109,39 @@ public final class ReplicaRepairer {
     }
 
     private Optional<Holder> target(Tablet tablet, List<Holder> kept) {
-        if (layout.holder(tablet.leader()).transfers >= transfersPerServer) {
+        if (layout.holder(tablet.leader()).transfers() >= transfersPerServer) {
             return Optional.empty();
         }
-        return chooser.best(
-                        kept,
-                        layout.holders().stream()
-                                .filter(holder -> holder.server.takesReplicas()
-                                        && !tablet.replicas().contains(holder.id()))
-                                .toList())
-                .filter(best -> best.transfers < transfersPerServer);
+        return chooser.best(kept, eligible(tablet)).filter(best -> best.transfers() < transfersPerServer);
+    }
+
+    private List<Holder> eligible(Tablet tablet) {
+        return layout.holders().stream()
+                .filter(holder -> holder.server.takesReplicas() && !tablet.replicas().contains(holder.id()))
+                .toList();
+    }
+
+    /**
+     * The best server alone would take all of a lost one's replicas, at the pace of one disk. So while it is busy, the
+     * kept servers' peers stand in for it if they are as safe a place. The balancer sees to the load afterwards.
+     */
+    private Optional<Holder> urgentTarget(Tablet tablet, List<Holder> kept) {
+        if (layout.holder(tablet.leader()).outgoing >= transfersPerServer) {
+            return Optional.empty();
+        }
+        List<Holder> eligible = eligible(tablet);
+        return chooser.best(kept, eligible).flatMap(best -> {
+            List<Holder> team = eligible.stream()
+                    .filter(holder -> !kept.contains(holder) && holder.incoming < transfersPerServer)
+                    .filter(holder -> holder.equals(best) || mayStandIn(holder, best, kept))
+                    .toList();
+            return chooser.best(kept, team);
+        });
+    }
+
+    private boolean mayStandIn(Holder holder, Holder best, List<Holder> kept) {
+        return kept.stream().anyMatch(other -> layout.peers(other).contains(holder.id()))
+                && ReplicaChooser.sharedHosts(holder, kept) <= ReplicaChooser.sharedHosts(best, kept)
+                && layout.shortage(holder) <= layout.shortage(best);
     }
 }

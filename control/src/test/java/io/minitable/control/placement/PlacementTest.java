@@ -173,6 +173,37 @@ class PlacementTest {
     }
 
     @Test
+    void aRepairCopiesToTheWholeTeamEvenIfOneServerIsEmpty() {
+        cluster.addServers(7).createTablets(140).addServers(1);
+        cluster.mark(1, Liveness.GONE, false, false);
+
+        List<Move> moves = new ReplicaRepairer(cluster.layout(), 3, 4).plan();
+
+        assertThat(moves.stream().map(move -> move.replicas().getLast()).distinct())
+                .hasSizeGreaterThanOrEqualTo(6);
+    }
+
+    @Test
+    void aServersTabletsAreSpreadOverItsPeersSoThatAllOfThemServeARepair() {
+        Layout layout = cluster.addServers(7).createTablets(210).layout();
+
+        for (Layout.Holder holder : layout.holders()) {
+            assertThat(layout.holders())
+                    .filteredOn(peer -> !peer.equals(holder))
+                    .allMatch(peer -> layout.sharedTablets(holder, peer) >= 20);
+        }
+    }
+
+    @Test
+    void repairsKeepToTheTeamOfTheLostServer() {
+        cluster.addServers(70).createTablets(1_400).mark(1, Liveness.GONE, false, false);
+
+        cluster.settle();
+
+        assertThat(cluster.peerCounts().getAverage()).isLessThan(7);
+    }
+
+    @Test
     void leadersLeaveASlowServerAndItsReplicasStay() {
         cluster.addServers(6).createTablets(24).mark(1, Liveness.UP, false, true);
 
