@@ -44,6 +44,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TabletFaultsTest {
+    private static final Span ALL_ROWS = new Span(Space.ROWS, new byte[0], new byte[] {-1});
+
     private static List<String> changes(LocalTablet tablet, long from) {
         try (TabletView view = tablet.view()) {
             return view.changes(view.range(), HashBand.ALL, from, Integer.MAX_VALUE).changes().stream()
@@ -113,7 +115,7 @@ class TabletFaultsTest {
             for (Runnable step : steps) {
                 step.run();
                 cluster.servers.forEach(
-                        server -> server.store.reclaim(new Span(Space.ROWS, new byte[0], new byte[] {-1})));
+                        server -> server.store.reclaim(ALL_ROWS));
             }
             assertThat(cluster.servers.getFirst().rowsAround(100)).hasSize(97);
             assertThat(cluster.servers.getFirst().rowsAround(0)).hasSize(99);
@@ -162,6 +164,55 @@ class TabletFaultsTest {
         VirtualServers cluster = new VirtualServers(Map.of("tablet.transfer_bytes_per_second", "256KB"));
         cluster.write(puts(0, 4000, "x".repeat(300)));
         Server target = cluster.servers.get(3);
+        beginMove(cluster, target);
+        cluster.until(() -> target.store.cursor(ALL_ROWS).valid());
+        target.store.flush();
+        target.losePower();
+        cluster.write(LongStream.range(0, 3990).mapToObj(Requests::delete).toList());
+        target.restart();
+        cluster.awaitSameRows(0, target);
+        assertThat(target.rowsAround(0)).hasSize(10);
+    }
+
+    @Test
+    void aCrashAfterAFileOfASnapshotWasIngestedLeavesNoRowBehind() {
+        VirtualServers cluster = new VirtualServers(
+                Map.of("tablet.transfer_bytes_per_second", "256KB", "tablet.write_buffer_bytes", "16KB"));
+        cluster.write(puts(0, 4000, "x".repeat(300)));
+        Server target = cluster.servers.get(3);
+        beginMove(cluster, target);
+        cluster.until(() -> target.memory().afterCrash().cursor(ALL_ROWS).valid());
+
+        target.losePower();
+        cluster.write(LongStream.range(0, 3990).mapToObj(Requests::delete).toList());
+        target.restart();
+
+        cluster.awaitSameRows(0, target);
+        assertThat(target.rowsAround(0)).hasSize(10);
+    }
+
+    @Test
+    void aTabletThatMovesAwayAndBackInFilesKeepsItsRowsAndRegainsNone(@TempDir Path folder) {
+        VirtualServers cluster = new VirtualServers(
+                Map.of("tablet.write_buffer_bytes", "256KB"),
+                i -> new RocksStore(folder.resolve("store" + i), new StoreOptions(256 << 10, 1 << 20)));
+        try {
+            cluster.write(puts(0, 4000, "x".repeat(300)));
+            cluster.split(100, 2);
+            cluster.place(100, cluster.servers.subList(1, 4));
+            cluster.write(LongStream.range(100, 600).mapToObj(Requests::delete).toList());
+            cluster.place(100, cluster.servers.subList(0, 3));
+
+            cluster.awaitSameRows(100, cluster.servers.getFirst());
+            assertThat(cluster.servers.getFirst().rowsAround(100)).hasSize(3400);
+            assertThat(cluster.servers.getFirst().rowsAround(0)).hasSize(100);
+            assertThat(folder.resolve("store0")).isDirectoryNotContaining("glob:**.incoming");
+        } finally {
+            cluster.servers.forEach(server -> server.store.close());
+        }
+    }
+
+    private static void beginMove(VirtualServers cluster, Server target) {
         cluster.call(
                 cluster.leader(0),
                 TabletAdminMethods.SET_REPLICAS,
@@ -169,15 +220,6 @@ class TabletFaultsTest {
                         .setTabletId(TABLET)
                         .addAllVoters(VirtualServers.nodes(List.of(cluster.leader(0), cluster.follower(0), target)))
                         .build());
-        cluster.until(() -> target.store
-                .cursor(new Span(Space.ROWS, new byte[0], new byte[] {-1}))
-                .valid());
-        target.store.flush();
-        target.losePower();
-        cluster.write(LongStream.range(0, 3990).mapToObj(Requests::delete).toList());
-        target.restart();
-        cluster.awaitSameRows(0, target);
-        assertThat(target.rowsAround(0)).hasSize(10);
     }
 
     @Test

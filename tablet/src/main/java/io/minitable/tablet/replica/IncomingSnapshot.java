@@ -10,6 +10,7 @@ import io.minitable.protocol.TabletSnapshotChunk;
 import io.minitable.protocol.TabletSnapshotHeader;
 import io.minitable.replication.SnapshotSink;
 import io.minitable.replication.StateMachine;
+import io.minitable.rpc.Futures;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.StoredTablets;
@@ -19,6 +20,7 @@ import io.minitable.tablet.storage.Space;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a snapshot's chunks straight into the store, under a record that marks them as incomplete until the end. */
 final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
@@ -28,6 +30,8 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
     private final TabletSnapshotHeader header;
     private final List<ClientRecord> clients = new ArrayList<>();
     private long logFrom;
+    private long rowBytes;
+    private @Nullable IncomingRows files;
 
     IncomingSnapshot(Replicas replicas, StoreKeeper keeper, TransferPace pace, TabletSnapshotHeader header) {
         this.replicas = replicas;
@@ -48,19 +52,32 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
 
     @Override
     public CompletableFuture<Void> write(ByteString bytes) {
-        return pace.admit(bytes.size()).thenRun(() -> {
+        return pace.admit(bytes.size()).thenCompose(_ -> {
             requireWanted();
             TabletSnapshotChunk chunk = Formats.parse(TabletSnapshotChunk.parser(), bytes);
-            if (Space.valueOf(chunk.getSpace()) == Space.STATE) {
+            Space space = Space.valueOf(chunk.getSpace());
+            rowBytes += space == Space.ROWS ? bytes.size() : 0;
+            if (space == Space.ROWS && keeper.isWorthFiles(rowBytes)) {
+                return files().add(chunk, bytes.size());
+            }
+            if (space == Space.STATE) {
                 chunk.getValuesList().forEach(value -> clients.add(Formats.parse(ClientRecord.parser(), value)));
             }
             keeper.store().write(batch -> FrozenTablet.Part.write(chunk, batch));
+            return Futures.done();
         });
+    }
+
+    private IncomingRows files() {
+        if (files == null) {
+            files = keeper.receiveInFiles(StoredTablets.rowSpans(record()), this::requireWanted);
+        }
+        return files;
     }
 
     @Override
     public CompletableFuture<StateMachine<List<WriteResult>>> finish(long index) {
-        return pace.admit(0).thenCompose(_ -> {
+        return (files == null ? Futures.done() : files.finish()).thenCompose(_ -> pace.admit(0)).thenCompose(_ -> {
             requireWanted();
             // A sender that met a corrupt file has not applied all that its group believes.
             if (Math.max(1, header.getProgress().getAppliedIndex()) != index) {
@@ -92,6 +109,9 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
 
     @Override
     public void abort() {
+        if (files != null) {
+            files.abort();
+        }
         if (replicas.awaits(this)) {
             replicas.destroy(record().getTabletId());
         }

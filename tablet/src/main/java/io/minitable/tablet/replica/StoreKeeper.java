@@ -40,6 +40,7 @@ public final class StoreKeeper {
     private final RowLoader loader;
     private final Worker flusher;
     private final Worker janitor;
+    private final Worker receiver;
     private StoreHealth health;
     private boolean writable = true;
     private boolean flushedLately;
@@ -58,6 +59,7 @@ public final class StoreKeeper {
                 environment, this.store, settings.proposalInterval().dividedBy(2));
         this.flusher = environment.newWorker("tablet-flush", 1);
         this.janitor = environment.newWorker("tablet-janitor", 1);
+        this.receiver = environment.newWorker("tablet-receive", 2);
         this.health = store.health();
     }
 
@@ -115,8 +117,17 @@ public final class StoreKeeper {
         health = now;
     }
 
-    public Store store() {
+    public BufferedStore store() {
         return store;
+    }
+
+    /** Whether a snapshot with this much of rows had better go on in files. Small ones would crowd level 0. */
+    boolean isWorthFiles(long rowBytes) {
+        return rowBytes >= settings.store().runBytes();
+    }
+
+    IncomingRows receiveInFiles(List<Span> spans, Runnable requireWanted) {
+        return new IncomingRows(this, receiver, spans, settings.store().writeBufferBytes(), requireWanted);
     }
 
     public RowLoader loader() {
@@ -210,7 +221,7 @@ public final class StoreKeeper {
                 });
     }
 
-    private void warn(String work, @Nullable Throwable failure) {
+    void warn(String work, @Nullable Throwable failure) {
         if (failure != null && !closed) {
             LOG.warn("{} failed: {}", work, MinitableException.from(failure).getMessage());
         }

@@ -36,9 +36,8 @@ public final class BufferedStore implements Store {
     private volatile long passedRunNumber;
     private boolean acceptedWrites = true;
 
-    /** Edits that are closed to additions, and the snapshot that is due right after them. */
-    private record Run(
-            long number, EditBuffer edits, @Nullable DeferredSnapshot snapshot) {}
+    /** Edits that are closed to additions, and the snapshot or file that is due right after them. */
+    private record Run(long number, EditBuffer edits, @Nullable Runnable sequel) {}
 
     /** A task that {@code background} is given may throw a {@link StoreException}; its run then stays in line. */
     public BufferedStore(Store store, Executor background, long runBytes) {
@@ -89,6 +88,34 @@ public final class BufferedStore implements Store {
         }
     }
 
+    /** The file takes its place in the line of runs. Gets find its rows only after a {@link #drain}. */
+    @Override
+    public RowFile newRowFile(Span span) {
+        RowFile file = store.newRowFile(span);
+        return new RowFile() {
+            @Override
+            public void add(byte[] key, byte[] value) {
+                file.add(key, value);
+            }
+
+            @Override
+            public void seal() {
+                file.seal();
+            }
+
+            @Override
+            public void ingest() {
+                held.forget(span);
+                passOnInBackground(endRun(file::ingest));
+            }
+
+            @Override
+            public void discard() {
+                file.discard();
+            }
+        };
+    }
+
     /** Writers that heed this never have to help. */
     public StoreHealth.Backlog backlog() {
         long runs = Math.ceilDiv(waitingBytes(), runBytes);
@@ -119,9 +146,9 @@ public final class BufferedStore implements Store {
         }
     }
 
-    private synchronized long endRun(@Nullable DeferredSnapshot snapshot) {
-        if (gathering.bytes() > 0 || snapshot != null) {
-            waiting.addLast(new Run(++lastRunNumber, gathering, snapshot));
+    private synchronized long endRun(@Nullable Runnable sequel) {
+        if (gathering.bytes() > 0 || sequel != null) {
+            waiting.addLast(new Run(++lastRunNumber, gathering, sequel));
             waitingBytes += gathering.bytes();
             gathering = spare == null ? new EditBuffer() : spare;
             spare = null;
@@ -129,7 +156,8 @@ public final class BufferedStore implements Store {
         return lastRunNumber;
     }
 
-    private void drain() {
+    /** Blocks until the store below has been given everything so far. */
+    public void drain() {
         passOnUpTo(endRun(null));
     }
 
@@ -152,8 +180,8 @@ public final class BufferedStore implements Store {
         if (run.edits().bytes() > 0) {
             store.write(run.edits()::replayInKeyOrder);
         }
-        if (run.snapshot() != null) {
-            run.snapshot().take(store::snapshot);
+        if (run.sequel() != null) {
+            run.sequel().run();
         }
         retireOldestRun();
     }
@@ -188,7 +216,7 @@ public final class BufferedStore implements Store {
     public synchronized StoreSnapshot snapshot() {
         long runNumber = lastRunNumber + 1;
         DeferredSnapshot snapshot = new DeferredSnapshot(() -> passOnUpTo(runNumber));
-        passOnInBackground(endRun(snapshot));
+        passOnInBackground(endRun(() -> snapshot.take(store::snapshot)));
         return snapshot;
     }
 

@@ -112,6 +112,11 @@ final class HeldRows implements Batch {
         rows.values().stream().filter(row -> span.contains(Space.ROWS, row.key)).forEach(row -> write(row, null));
     }
 
+    /** The span's rows change without a batch, so whoever needs one must get it from the store. */
+    void forget(Span span) {
+        rows.values().stream().filter(row -> span.contains(Space.ROWS, row.key)).forEach(row -> set(row, null));
+    }
+
     void deleteAll() {
         rows.values().forEach(row -> write(row, null));
     }

@@ -90,16 +90,48 @@ public final class MemoryStore implements Store {
     }
 
     @Override
+    public RowFile newRowFile(Span span) {
+        RecordedBatch rows = new RecordedBatch();
+        return new RowFile() {
+            @Override
+            public void add(byte[] key, byte[] value) {
+                rows.put(Space.ROWS, key, value);
+            }
+
+            @Override
+            public void seal() {
+                requireRoom();
+            }
+
+            @Override
+            public void ingest() {
+                write(rows::replay);
+                flushed = flushed.copy();
+                rows.replay(flushed);
+            }
+
+            @Override
+            public void discard() {
+                // The rows are only in this object.
+            }
+        };
+    }
+
+    @Override
     public StoreSnapshot snapshot() {
         return current.share();
     }
 
     @Override
     public void flush() {
+        requireRoom();
+        flushed = current.share();
+    }
+
+    private void requireRoom() {
         if (!acceptsWrites()) {
             throw new StoreException(StoreException.Kind.DISK_FULL, "no space left", null);
         }
-        flushed = current.share();
     }
 
     @Override

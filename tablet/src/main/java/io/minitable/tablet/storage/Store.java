@@ -10,6 +10,9 @@ public interface Store extends StoreReader, AutoCloseable {
     /** Applies all of the edits, or none if {@code edits} throws. Reads inside it do not see them. */
     void write(Consumer<Batch> edits);
 
+    /** Begins a file for rows of this span, which nothing else may write until the file is ingested. It blocks. */
+    RowFile newRowFile(Span span);
+
     StoreSnapshot snapshot();
 
     /** Blocks until every batch written before the call would survive a crash. */

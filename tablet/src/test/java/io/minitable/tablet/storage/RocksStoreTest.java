@@ -116,6 +116,41 @@ class RocksStoreTest {
         }
     }
 
+    private static RowFile sealedFile(Store store, int from, int to) {
+        RowFile file = store.newRowFile(ALL_ROWS);
+        for (int row = from; row < to; row++) {
+            file.add(bytes(row), bytes(row));
+        }
+        file.seal();
+        return file;
+    }
+
+    @Test
+    void aFileTakesItsPlaceAmongTheBatchesAndEarlierSnapshotsDoNotSeeIt() {
+        try (Store store = new BufferedStore(open(), _ -> {}, 1 << 20)) {
+            store.write(batch -> batch.delete(ALL_ROWS));
+            try (StoreSnapshot before = store.snapshot()) {
+                sealedFile(store, 0, 100).ingest();
+                store.write(batch -> batch.delete(new Span(Space.ROWS, bytes(0), bytes(40))));
+
+                assertThat(contents(store, ALL_ROWS)).hasSize(60);
+                assertThat(contents(before, ALL_ROWS)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aRestartDeletesAFileThatWasNotIngested() {
+        try (Store store = open()) {
+            sealedFile(store, 0, 100);
+        }
+        assertThat(folder.resolve("store")).isDirectoryContaining("glob:**.incoming");
+        try (Store store = open()) {
+            assertThat(contents(store, ALL_ROWS)).isEmpty();
+            assertThat(folder.resolve("store")).isDirectoryNotContaining("glob:**.incoming");
+        }
+    }
+
     @Test
     void deletedRowsGiveTheirSpaceBack() throws IOException {
         try (Store store = open()) {

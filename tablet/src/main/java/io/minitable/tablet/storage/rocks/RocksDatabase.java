@@ -16,7 +16,10 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -41,6 +44,8 @@ final class RocksDatabase implements AutoCloseable {
     private final Set<Action> releases = ConcurrentHashMap.newKeySet();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final RocksTuning tuning;
+    private final DBOptions databaseOptions;
+    private final ColumnFamilyOptions rowOptions;
     private final SstFileManager files;
     private final RocksDB rocks;
     private volatile boolean corrupt;
@@ -50,13 +55,14 @@ final class RocksDatabase implements AutoCloseable {
     RocksDatabase(Path directory, StoreOptions options) {
         RocksLibrary.load();
         tuning = new RocksTuning(options);
-
+        databaseOptions = tuning.database();
+        rowOptions = tuning.family(Space.ROWS);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Space.values())
-                .map(space -> new ColumnFamilyDescriptor(name(space), tuning.family(space)))
+                .map(space -> new ColumnFamilyDescriptor(name(space), space == Space.ROWS ? rowOptions : tuning.family(space)))
                 .toList();
         try {
             files = tuning.own(new SstFileManager(Env.getDefault()));
-            rocks = RocksDB.open(tuning.database().setSstFileManager(files), directory.toString(), descriptors, families);
+            rocks = RocksDB.open(databaseOptions.setSstFileManager(files), directory.toString(), descriptors, families);
         } catch (RocksDBException e) {
             tuning.close();
             throw translate(e);
@@ -81,6 +87,11 @@ final class RocksDatabase implements AutoCloseable {
     /** Inside a call: the bytes of all table files, with those that compactions have written so far. */
     long fileBytes() {
         return files.getTotalSize();
+    }
+
+    /** Inside a call: options for a file in the format of the rows, which the caller closes. */
+    Options rowFileOptions() {
+        return new Options(databaseOptions, rowOptions);
     }
 
     boolean corrupt() {

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.core.DurableFiles;
 import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.RowFile;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -39,10 +41,12 @@ import org.slf4j.LoggerFactory;
 /** The store on RocksDB: a column family for each space, flushed together, and no write-ahead log. */
 public final class RocksStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+    private static final String ROW_FILE_SUFFIX = ".incoming";
 
     private final Path directory;
     private final StoreOptions options;
     private final WriteOptions withoutLog;
+    private final AtomicLong rowFiles = new AtomicLong();
 
     /** Reused, as it keeps the memory of its largest batch. Guarded by this object's monitor. */
     private WriteBatch pending;
@@ -62,6 +66,11 @@ public final class RocksStore implements Store {
     private static RocksDatabase openOrSetAside(Path directory, StoreOptions options) {
         try {
             DurableFiles.createFolders(directory);
+            try (var leftovers = Files.newDirectoryStream(directory, "*" + ROW_FILE_SUFFIX)) {
+                for (Path leftover : leftovers) {
+                    Files.delete(leftover);
+                }
+            }
             return new RocksDatabase(directory, options);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -109,6 +118,11 @@ public final class RocksStore implements Store {
             edits.accept(new RocksBatch(open, pending));
             rocks.write(withoutLog, pending);
         });
+    }
+
+    @Override
+    public RowFile newRowFile(Span span) {
+        return RocksRowFile.create(database, directory.resolve(rowFiles.incrementAndGet() + ROW_FILE_SUFFIX));
     }
 
     @Override

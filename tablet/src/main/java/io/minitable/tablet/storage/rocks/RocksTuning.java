@@ -19,6 +19,9 @@ import org.rocksdb.LRUCache;
 
 /** RocksDB's options, and the owner of the native objects that hold them. */
 final class RocksTuning implements AutoCloseable {
+    /** Files go to the disk in steps of this size as they are written. */
+    static final int SYNC_BYTES = 1 << 20;
+
     private static final int LEVEL0_FILES = 24;
     private static final int BACKLOGGED_LEVEL0_FILES = 2 * LEVEL0_FILES;
     private static final int BACKLOGGED_WRITE_BUFFERS = 2;
@@ -59,7 +62,7 @@ final class RocksTuning implements AutoCloseable {
                 .setAvoidFlushDuringShutdown(true)
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(4)
-                .setBytesPerSync(1 << 20)
+                .setBytesPerSync(SYNC_BYTES)
                 // Otherwise a compaction queues whole files at the disk, ahead of the next sync of the log.
                 .setStrictBytesPerSync(true)
                 .setMaxOpenFiles(4096)
