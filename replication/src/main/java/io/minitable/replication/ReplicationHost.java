@@ -90,6 +90,9 @@ public interface ReplicationHost<R> {
     /** The replicas that are not {@link ReplicaStatus#caughtUp}. */
     LongStream laggingGroupIds();
 
+    /** Flushes the store, and so lets the log be trimmed up to here without another flush. */
+    CompletableFuture<Void> flush();
+
     /** Whether the disk is so full that users' writes should be refused. */
     boolean isDiskFull();
 

@@ -122,7 +122,7 @@ public final class TabletRole implements Role {
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
-        keeper.watch(() -> replicas.rebuildAll(host));
+        keeper.watch(() -> replicas.rebuildAll(host), host::flush);
         loads.start();
 
         ticker.afterTick(this::checkHealth);

@@ -280,6 +280,11 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+    public CompletableFuture<Void> flush() {
+        return flusher.flush();
+    }
+
+    @Override
     public boolean isDiskFull() {
         return surroundings.sharedLog().isDiskFull();
     }

@@ -15,7 +15,7 @@ public record LogLimits(int segmentBytes, int retainedSegments, int maxSegments,
     public static LogLimits from(Settings settings) {
         int segmentBytes = Math.clamp(settings.bytes("replication.segment_bytes", 16 << 20), 1 << 10, 1 << 28);
         int retained =
-                Math.clamp(settings.bytes("replication.retained_log_bytes", 256 << 20) / segmentBytes, 1, 1 << 20);
+                Math.clamp(settings.bytes("replication.retained_log_bytes", 512 << 20) / segmentBytes, 1, 1 << 20);
         int max =
                 Math.clamp(settings.bytes("replication.max_log_bytes", 2L << 30) / segmentBytes, retained + 1, 1 << 21);
         return new LogLimits(

@@ -15,6 +15,7 @@ import io.minitable.tablet.storage.StoreHealth;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class StoreKeeper {
     private StoreHealth health;
     private boolean writable = true;
     private boolean flushedLately;
+    private CompletableFuture<Void> dueFlush = Futures.done();
     private boolean closed;
     private int backloggedPolls;
 
@@ -63,11 +65,15 @@ public final class StoreKeeper {
         this.health = store.health();
     }
 
-    /** Begins to watch, and runs the action on the loop whenever the store is found corrupt. */
-    public void watch(Runnable onCorruption) {
+    /**
+     * Begins to watch, and runs the action on the loop whenever the store is found corrupt. Full buffers are flushed through
+     * the log, which otherwise would not know of it, and would ask for a small flush of its own soon after.
+     */
+    public void watch(Runnable onCorruption, Supplier<CompletableFuture<Void>> flushThroughLog) {
         environment.loop().every(POLL, () -> {
             if (!closed) {
                 poll(onCorruption);
+                flushIfDue(flushThroughLog);
             }
         });
         scrubLater();
@@ -100,6 +106,12 @@ public final class StoreKeeper {
                     new IllegalStateException("the store takes no writes"));
         }
         writable = !stopped && hasRoomToFlush() && health.backlog() != StoreHealth.Backlog.FULL;
+    }
+
+    private void flushIfDue(Supplier<CompletableFuture<Void>> flush) {
+        if (health.flushDue() && dueFlush.isDone() && canWrite()) {
+            dueFlush = flush.get();
+        }
     }
 
     private void noteHealth(StoreHealth now) {

@@ -36,14 +36,21 @@ public record TabletSettings(
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
-                        settings.bytes("tablet.write_buffer_bytes", StoreOptions.DEFAULT.writeBufferBytes()),
+                        settings.bytes("tablet.write_buffer_bytes", defaultWriteBufferBytes()),
                         settings.bytes("tablet.cache_bytes", defaultCacheBytes())));
     }
 
     /** The most is about what the filters and indexes of a full server take. Rows are left to the page cache. */
     private static long defaultCacheBytes() {
-        long memoryBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.clamp(memoryBytes / 20, StoreOptions.DEFAULT.cacheBytes(), 400L << 20);
+        return Math.clamp(memoryBytes() / 20, StoreOptions.DEFAULT.cacheBytes(), 400L << 20);
+    }
+
+    /** Twice the buffer saves a third of the writes to a full server's disk. More would need too much room for merges. */
+    private static long defaultWriteBufferBytes() {
+        return Math.clamp(memoryBytes() / 56, StoreOptions.DEFAULT.writeBufferBytes(), 128L << 20);
+    }
+
+    private static long memoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 }

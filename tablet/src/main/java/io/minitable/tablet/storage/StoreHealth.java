@@ -4,10 +4,11 @@ package io.minitable.tablet.storage;
  * Whether the store can take more.
  *
  * @param work what the store has yet to do, for the log
+ * @param flushDue the edits in memory fill a write buffer
  * @param usedBytes what its files take
  * @param freeBytes what is left on the store's disk
  */
-public record StoreHealth(Backlog backlog, String work, long usedBytes, long freeBytes) {
+public record StoreHealth(Backlog backlog, String work, boolean flushDue, long usedBytes, long freeBytes) {
     /** How far flushes and compactions are behind. */
     public enum Backlog {
         NONE,

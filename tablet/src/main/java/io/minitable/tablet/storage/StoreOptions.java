@@ -3,14 +3,25 @@ package io.minitable.tablet.storage;
 /**
  * The store's memory.
  *
- * @param writeBufferBytes the size at which rows in memory go to a file; at most four such buffers exist
+ * @param writeBufferBytes the size at which edits in memory go to files; at most four such buffers exist
  * @param cacheBytes the cache of blocks, indexes and filters
  */
 public record StoreOptions(long writeBufferBytes, long cacheBytes) {
     public static final StoreOptions DEFAULT = new StoreOptions(64L << 20, 48L << 20);
 
+    /** Level 0 and the debt of compactions are counted in buffers. With this many to a disk they stay within a quarter of it. */
+    private static final int BUFFERS_TO_A_DISK = 192;
+
+    private static final long SMALL_BUFFER_BYTES = 1 << 20;
+    private static final long MAX_RUN_BYTES = 8 << 20;
+
+    public StoreOptions forDisk(long diskBytes) {
+        long mostBytes = Math.max(SMALL_BUFFER_BYTES, diskBytes / BUFFERS_TO_A_DISK);
+        return new StoreOptions(Math.min(writeBufferBytes, mostBytes), cacheBytes);
+    }
+
     /** How much a {@link BufferedStore} sorts at once. The fewer runs a write buffer takes, the cheaper each row. */
     public long runBytes() {
-        return writeBufferBytes / 8;
+        return Math.min(writeBufferBytes / 8, MAX_RUN_BYTES);
     }
 }

@@ -116,6 +116,28 @@ class RocksStoreTest {
         }
     }
 
+    @Test
+    void aFlushIsDueForAllSpacesTogetherBeforeAnyMakesAFileByItself() throws IOException {
+        try (Store store = open()) {
+            long written = 0;
+            for (; !store.health().flushDue(); written += 2000) {
+                byte[] key = bytes(written);
+                store.write(batch -> {
+                    batch.put(Space.ROWS, key, new byte[1000]);
+                    batch.put(Space.CHANGES, key, new byte[1000]);
+                });
+            }
+            assertThat(written).isBetween(SMALL.writeBufferBytes() * 3 / 4, SMALL.writeBufferBytes());
+            assertThat(tableFiles()).isEmpty();
+
+            store.flush();
+
+            assertThat(store.health().flushDue()).isFalse();
+            assertThat(store.health().usedBytes())
+                    .isEqualTo(tableFiles().stream().mapToLong(file -> file.toFile().length()).sum());
+        }
+    }
+
     private static RowFile sealedFile(Store store, int from, int to) {
         RowFile file = store.newRowFile(ALL_ROWS);
         for (int row = from; row < to; row++) {

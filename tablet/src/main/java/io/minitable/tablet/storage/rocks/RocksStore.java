@@ -57,13 +57,14 @@ public final class RocksStore implements Store {
     /** Opens or creates the store. One that is too corrupt to open is set aside, as by {@link #reset}. */
     public RocksStore(Path directory, StoreOptions options) {
         this.directory = directory;
-        this.options = options;
-        database = openOrSetAside(directory, options);
+        this.options = options.forDisk(prepare(directory));
+        database = openOrSetAside(directory, this.options);
         withoutLog = new WriteOptions().setDisableWAL(true);
         pending = new WriteBatch();
     }
 
-    private static RocksDatabase openOrSetAside(Path directory, StoreOptions options) {
+    /** Makes the folder, deletes the files that were not ingested, and returns the size of its disk. */
+    private static long prepare(Path directory) {
         try {
             DurableFiles.createFolders(directory);
             try (var leftovers = Files.newDirectoryStream(directory, "*" + ROW_FILE_SUFFIX)) {
@@ -71,9 +72,15 @@ public final class RocksStore implements Store {
                     Files.delete(leftover);
                 }
             }
-            return new RocksDatabase(directory, options);
+            return Files.getFileStore(directory).getTotalSpace();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static RocksDatabase openOrSetAside(Path directory, StoreOptions options) {
+        try {
+            return new RocksDatabase(directory, options);
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.CORRUPT) {
                 throw e;
@@ -202,9 +209,11 @@ public final class RocksStore implements Store {
         RocksDatabase open = database;
         return open.call(rocks -> {
             long buffers = 0;
+            long bufferedBytes = 0;
             int files = 0;
             for (ColumnFamilyHandle family : open.families()) {
                 buffers = Math.max(buffers, rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
+                bufferedBytes += rocks.getLongProperty(family, "rocksdb.cur-size-active-mem-table");
                 files = Math.max(files, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
             }
             ColumnFamilyHandle rows = open.family(Space.ROWS);
@@ -217,6 +226,7 @@ public final class RocksStore implements Store {
                     RocksTuning.backlog(buffers, files, inDebt),
                     buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20)
                             + " MB to merge",
+                    bufferedBytes >= options.writeBufferBytes(),
                     open.fileBytes(),
                     directory.toFile().getUsableSpace());
         });

@@ -12,6 +12,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -26,6 +27,10 @@ final class RocksTuning implements AutoCloseable {
     private static final int BACKLOGGED_LEVEL0_FILES = 2 * LEVEL0_FILES;
     private static final int BACKLOGGED_WRITE_BUFFERS = 2;
     private static final int FIRST_LEVEL_BUFFERS = 32;
+    private static final int STATE_LEVEL0_FILES = 4;
+
+    /** A cut of the change log spans all of it, so each compaction of level 0 rewrites the whole log. */
+    private static final int CHANGES_LEVEL0_FILES = 8;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final StoreOptions options;
@@ -51,7 +56,7 @@ final class RocksTuning implements AutoCloseable {
      * without a bound a bulk load fills the levels between. The sum is about twice what those hold when nothing is due.
      */
     static long maxUnmergedBytes(StoreOptions options, long mergedBytes) {
-        return 3 * FIRST_LEVEL_BUFFERS * options.writeBufferBytes() + mergedBytes / 4;
+        return 2 * LEVEL0_FILES * options.writeBufferBytes() + mergedBytes / 4;
     }
 
     DBOptions database() {
@@ -72,9 +77,11 @@ final class RocksTuning implements AutoCloseable {
                 .setKeepLogFileNum(3);
     }
 
+    /** The spaces are flushed together, so a smaller buffer for one would make small files for all. */
     ColumnFamilyOptions family(Space space) {
         ColumnFamilyOptions family = own(resumingInserts())
-                .setWriteBufferSize(options.writeBufferBytes())
+                // The store's user flushes before this, when it is told that a flush is due.
+                .setWriteBufferSize(options.writeBufferBytes() * 9 / 8)
                 .setMaxWriteBufferNumber(BACKLOGGED_WRITE_BUFFERS + 3)
                 .setLevel0SlowdownWritesTrigger(3 * BACKLOGGED_LEVEL0_FILES)
                 .setLevel0StopWritesTrigger(4 * BACKLOGGED_LEVEL0_FILES)
@@ -85,10 +92,7 @@ final class RocksTuning implements AutoCloseable {
                 // The backlog holds writes for debt. RocksDB would stall the thread that also stores the ticks.
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
-                // Nine rows in ten lie in the last level; compressing the others costs CPU at each rewrite and saves
-                // little.
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+                .setCompressionType(CompressionType.NO_COMPRESSION);
         BlockBasedTableConfig table = new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setBlockSize(8 << 10)
@@ -102,8 +106,10 @@ final class RocksTuning implements AutoCloseable {
         if (space == Space.ROWS) {
             table.setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
             family.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
+            // Merging the keys in turn always takes the part that has gathered the most.
+            family.setCompressionType(CompressionType.LZ4_COMPRESSION).setCompactionPriority(CompactionPriority.RoundRobin);
         } else {
-            family.setWriteBufferSize(options.writeBufferBytes() / 4).setLevel0FileNumCompactionTrigger(4);
+            family.setLevel0FileNumCompactionTrigger(space == Space.CHANGES ? CHANGES_LEVEL0_FILES : STATE_LEVEL0_FILES);
         }
         return family.setTableFormatConfig(table);
     }
