@@ -148,6 +148,7 @@ public final class TabletRole implements Role {
                         .orElse(0))
                 .addAllUnreachableSampleServerIds(forwarder.unreachableServerIds())
                 .setFreeDiskBytes(keeper.freeBytes())
+                .setDiskId(keeper.diskId())
                 .setCapacityBytes(keeper.capacityBytes())
                 .setDiskFull(isDiskFull())
                 .setCommitLatencyMicros(delays.meanCommitMicros())

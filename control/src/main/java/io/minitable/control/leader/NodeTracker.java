@@ -219,6 +219,7 @@ final class NodeTracker {
 
     Server server(NodeRecord record) {
         long id = NodeRegistry.refOf(record).getId();
+        TabletServerReport report = vitals.getOrDefault(id, TabletServerReport.getDefaultInstance());
         return new Server(
                 id,
                 record.getDescription().getHost(),
@@ -226,7 +227,7 @@ final class NodeTracker {
                 record.getDraining(),
                 slowServers.isSlow(id),
                 room(id),
-                vitals.getOrDefault(id, TabletServerReport.getDefaultInstance()).getCapacityBytes());
+                new Server.Disk(report.getDiskId(), report.getCapacityBytes()));
     }
 
     /** The lowest id of a group that all these servers would know to be younger than their processes. */

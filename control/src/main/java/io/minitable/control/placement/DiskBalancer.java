@@ -52,6 +52,7 @@ final class DiskBalancer {
         double clearlyEmptier = Math.min(1, source.fullness(0)) - layout.fullnessTolerance();
         List<Holder> targets = layout.holders().stream()
                 .filter(target -> target.canReceive(transfersPerServer)
+                        && !target.server.sharesDiskWith(source.server)
                         && target.fullness(tablet.bytes()) < clearlyEmptier
                         && ReplicaChooser.sharedHosts(target, kept) <= sharedHosts)
                 .toList();

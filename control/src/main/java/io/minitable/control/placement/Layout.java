@@ -61,9 +61,7 @@ public final class Layout {
 
         /** The share of its disk that its tablets would take, with these bytes more. */
         double fullness(long addedBytes) {
-            return server.capacityBytes() == Server.UNKNOWN_CAPACITY
-                    ? 0
-                    : (double) (bytes + addedBytes) / server.capacityBytes();
+            return server.disk().isKnown() ? (double) (bytes + addedBytes) / server.disk().capacityBytes() : 0;
         }
 
         /** Whether a move that is only for balance may end here. */
@@ -91,9 +89,9 @@ public final class Layout {
         double bytes = 0;
         double capacityBytes = 1;
         for (Holder holder : holders.values()) {
-            if (!holder.server.leaving() && holder.server.capacityBytes() != Server.UNKNOWN_CAPACITY) {
+            if (!holder.server.leaving() && holder.server.disk().isKnown()) {
                 bytes += (double) holder.bytes;
-                capacityBytes += (double) holder.server.capacityBytes();
+                capacityBytes += (double) holder.server.disk().capacityBytes();
             }
         }
         return bytes / capacityBytes;
@@ -175,7 +173,7 @@ public final class Layout {
         Holder holder = holders.get(serverId);
         return holder != null
                 ? holder
-                : new Holder(new Server(serverId, "", Server.Liveness.GONE, false, false, Server.Room.NONE, Server.UNKNOWN_CAPACITY));
+                : new Holder(new Server(serverId, "", Server.Liveness.GONE, false, false, Server.Room.NONE, Server.Disk.UNKNOWN));
     }
 
     List<Holder> holdersOf(Tablet tablet) {

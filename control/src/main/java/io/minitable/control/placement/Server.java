@@ -6,10 +6,22 @@ package io.minitable.control.placement;
  * @param host servers with the same host fail together
  * @param draining an operator wants every replica off it
  * @param slow it answers much later than the others, so it should not lead
- * @param capacityBytes what its disk could hold of tablets, those that it has included, or {@link #UNKNOWN_CAPACITY}
  */
-public record Server(long id, String host, Liveness liveness, boolean draining, boolean slow, Room room, long capacityBytes) {
-    public static final long UNKNOWN_CAPACITY = 0;
+public record Server(long id, String host, Liveness liveness, boolean draining, boolean slow, Room room, Disk disk) {
+
+    /**
+     * Where a server keeps its tablets.
+     *
+     * @param id tells apart the disks of one host
+     * @param capacityBytes what it could hold of this server's tablets, those that it has included; 0 if that is not known
+     */
+    public record Disk(long id, long capacityBytes) {
+        public static final Disk UNKNOWN = new Disk(0, 0);
+
+        boolean isKnown() {
+            return capacityBytes > 0;
+        }
+    }
 
     /** What the controllers make of a server's heartbeats. */
     public enum Liveness {
@@ -30,11 +42,15 @@ public record Server(long id, String host, Liveness liveness, boolean draining, 
     }
 
     public static Server healthy(long id, String host) {
-        return new Server(id, host, Liveness.UP, false, false, Room.AMPLE, UNKNOWN_CAPACITY);
+        return new Server(id, host, Liveness.UP, false, false, Room.AMPLE, Disk.UNKNOWN);
     }
 
     public boolean up() {
         return liveness == Liveness.UP;
+    }
+
+    boolean sharesDiskWith(Server other) {
+        return host.equals(other.host) && disk.id() == other.disk.id();
     }
 
     public boolean takesReplicas() {

@@ -98,6 +98,13 @@ class DiskBalanceTest {
         assertThat(cluster.fullness().getMax()).isLessThan(0.8);
     }
 
+    @Test
+    void nothingMovesBetweenServersThatShareOneDisk() {
+        cluster.addDisks(_ -> "laptop", 4 * GB, 8 * GB, 8 * GB, 8 * GB).createTablets(12);
+
+        assertThat(cluster.resize(_ -> 400 * MB).settle()).isEmpty();
+    }
+
     @Property(tries = 150)
     void anyDisksSettleWithTheFullestNoFullerThanBefore(
             @ForAll @Size(min = 4, max = 12) List<@IntRange(min = 1, max = 40) Integer> gigabytes,

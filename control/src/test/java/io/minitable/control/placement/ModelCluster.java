@@ -29,9 +29,13 @@ final class ModelCluster {
     }
 
     ModelCluster addDisks(long... capacities) {
+        return addDisks(id -> "host-" + id, capacities);
+    }
+
+    ModelCluster addDisks(LongFunction<String> hostOf, long... capacities) {
         for (long capacity : capacities) {
             long id = servers.size() + 1L;
-            servers.put(id, new Server(id, "host-" + id, Server.Liveness.UP, false, false, Server.Room.AMPLE, capacity));
+            servers.put(id, new Server(id, hostOf.apply(id), Server.Liveness.UP, false, false, Server.Room.AMPLE, new Server.Disk(0, capacity)));
         }
         return this;
     }
@@ -59,7 +63,7 @@ final class ModelCluster {
 
     void mark(long serverId, Server.Liveness liveness, boolean draining, boolean slow) {
         Server old = servers.get(serverId);
-        servers.put(serverId, new Server(serverId, old.host(), liveness, draining, slow, old.room(), old.capacityBytes()));
+        servers.put(serverId, new Server(serverId, old.host(), liveness, draining, slow, old.room(), old.disk()));
         tablets.replaceAll((id, tablet) -> with(tablet, tablet.replicas(), tablet.leader()));
     }
 

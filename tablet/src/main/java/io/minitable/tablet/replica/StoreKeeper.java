@@ -168,6 +168,10 @@ public final class StoreKeeper {
         return health.freeBytes();
     }
 
+    public long diskId() {
+        return health.diskId();
+    }
+
     /** What the store could grow to before writes are refused. It is at least 1. */
     public long capacityBytes() {
         return Math.max(1, LongMath.saturatedAdd(health.usedBytes(), health.freeBytes() - settings.reservedDiskBytes()));

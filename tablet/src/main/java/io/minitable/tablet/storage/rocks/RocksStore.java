@@ -45,6 +45,7 @@ public final class RocksStore implements Store {
 
     private final Path directory;
     private final StoreOptions options;
+    private final long diskId;
     private final WriteOptions withoutLog;
     private final AtomicLong rowFiles = new AtomicLong();
 
@@ -57,24 +58,24 @@ public final class RocksStore implements Store {
     /** Opens or creates the store. One that is too corrupt to open is set aside, as by {@link #reset}. */
     public RocksStore(Path directory, StoreOptions options) {
         this.directory = directory;
-        this.options = options.forDisk(prepare(directory));
+        try {
+            DurableFiles.createFolders(directory);
+            deleteRowFiles(directory);
+            this.options = options.forDisk(Files.getFileStore(directory).getTotalSpace());
+            diskId = (Long) Files.getAttribute(directory, "unix:dev");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         database = openOrSetAside(directory, this.options);
         withoutLog = new WriteOptions().setDisableWAL(true);
         pending = new WriteBatch();
     }
 
-    /** Makes the folder, deletes the files that were not ingested, and returns the size of its disk. */
-    private static long prepare(Path directory) {
-        try {
-            DurableFiles.createFolders(directory);
-            try (var leftovers = Files.newDirectoryStream(directory, "*" + ROW_FILE_SUFFIX)) {
-                for (Path leftover : leftovers) {
-                    Files.delete(leftover);
-                }
+    private static void deleteRowFiles(Path directory) throws IOException {
+        try (var leftovers = Files.newDirectoryStream(directory, "*" + ROW_FILE_SUFFIX)) {
+            for (Path leftover : leftovers) {
+                Files.delete(leftover);
             }
-            return Files.getFileStore(directory).getTotalSpace();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
@@ -227,6 +228,7 @@ public final class RocksStore implements Store {
                     buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20)
                             + " MB to merge",
                     bufferedBytes >= options.writeBufferBytes(),
+                    diskId,
                     open.fileBytes(),
                     directory.toFile().getUsableSpace());
         });
