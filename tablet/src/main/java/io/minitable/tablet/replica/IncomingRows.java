@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class IncomingRows {
     private final StoreKeeper keeper;
     private final Worker worker;
+    private final TransferPace pace;
     private final List<Span> spans;
     private final long fileBytes;
     private final Runnable requireWanted;
@@ -40,9 +41,10 @@ final class IncomingRows {
     }
 
     /** @param requireWanted throws if the tablet's keys have been erased meanwhile */
-    IncomingRows(StoreKeeper keeper, Worker worker, List<Span> spans, long fileBytes, Runnable requireWanted) {
+    IncomingRows(StoreKeeper keeper, Worker worker, TransferPace pace, List<Span> spans, long fileBytes, Runnable requireWanted) {
         this.keeper = keeper;
         this.worker = worker;
+        this.pace = pace;
         this.spans = spans;
         this.fileBytes = fileBytes;
         this.requireWanted = requireWanted;
@@ -80,7 +82,7 @@ final class IncomingRows {
         if (ended == null) {
             return Futures.done();
         }
-        return marked.thenCompose(_ -> worker.run(ended.file::seal)).thenRun(() -> {
+        return marked.thenCompose(_ -> worker.run(ended.file::seal)).thenCompose(_ -> pace.awaitStore()).thenRun(() -> {
             requireWanted.run();
             draft = null;
             ended.file.ingest();

@@ -60,24 +60,28 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
             if (space == Space.ROWS && keeper.isWorthFiles(rowBytes)) {
                 return files().add(chunk, bytes.size());
             }
-            if (space == Space.STATE) {
-                chunk.getValuesList().forEach(value -> clients.add(Formats.parse(ClientRecord.parser(), value)));
-            }
-            keeper.store().write(batch -> FrozenTablet.Part.write(chunk, batch));
-            return Futures.done();
+            return pace.awaitStore().thenRun(() -> store(chunk, space));
         });
+    }
+
+    private void store(TabletSnapshotChunk chunk, Space space) {
+        requireWanted();
+        if (space == Space.STATE) {
+            chunk.getValuesList().forEach(value -> clients.add(Formats.parse(ClientRecord.parser(), value)));
+        }
+        keeper.store().write(batch -> FrozenTablet.Part.write(chunk, batch));
     }
 
     private IncomingRows files() {
         if (files == null) {
-            files = keeper.receiveInFiles(StoredTablets.rowSpans(record()), this::requireWanted);
+            files = keeper.receiveInFiles(StoredTablets.rowSpans(record()), pace, this::requireWanted);
         }
         return files;
     }
 
     @Override
     public CompletableFuture<StateMachine<List<WriteResult>>> finish(long index) {
-        return (files == null ? Futures.done() : files.finish()).thenCompose(_ -> pace.admit(0)).thenCompose(_ -> {
+        return (files == null ? Futures.done() : files.finish()).thenCompose(_ -> pace.awaitStore()).thenCompose(_ -> {
             requireWanted();
             // A sender that met a corrupt file has not applied all that its group believes.
             if (Math.max(1, header.getProgress().getAppliedIndex()) != index) {

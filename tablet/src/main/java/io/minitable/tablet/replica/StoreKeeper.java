@@ -138,8 +138,8 @@ public final class StoreKeeper {
         return rowBytes >= settings.store().runBytes();
     }
 
-    IncomingRows receiveInFiles(List<Span> spans, Runnable requireWanted) {
-        return new IncomingRows(this, receiver, spans, settings.store().writeBufferBytes(), requireWanted);
+    IncomingRows receiveInFiles(List<Span> spans, TransferPace pace, Runnable requireWanted) {
+        return new IncomingRows(this, receiver, pace, spans, settings.store().writeBufferBytes(), requireWanted);
     }
 
     public RowLoader loader() {

@@ -32,7 +32,7 @@ public record TabletSettings(
                 settings.duration("tablet.change_log_age", Duration.ofMinutes(15)),
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
                 settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20),
-                settings.bytes("tablet.transfer_bytes_per_second", 64L << 20),
+                settings.bytes("tablet.transfer_bytes_per_second", 128L << 20),
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(

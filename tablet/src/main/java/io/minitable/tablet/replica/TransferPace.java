@@ -29,23 +29,32 @@ final class TransferPace {
         this.freeAtNanos = loop.nanoTime();
     }
 
-    /** Completes when the bytes may be written, and fails if the disk has no room. */
+    /** Completes when the rate allows the bytes, and fails if the disk has no room. */
     CompletableFuture<Void> admit(int bytes) {
         long waitNanos = Math.max(0, freeAtNanos - loop.nanoTime());
         freeAtNanos = loop.nanoTime() + waitNanos + TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond;
         receivedBytes.increment(bytes);
-        CompletableFuture<Void> admitted = new CompletableFuture<>();
-        loop.schedule(Duration.ofNanos(waitNanos), () -> admitWhenReady(admitted));
-        return admitted;
+        return loop.after(Duration.ofNanos(waitNanos)).thenRun(this::requireRoom);
     }
 
-    private void admitWhenReady(CompletableFuture<Void> admitted) {
-        if (keeper.isDiskFull()) {
-            admitted.completeExceptionally(SqlState.DISK_FULL.error("there is no room for another replica"));
-        } else if (keeper.takesNewWork()) {
-            Futures.complete(admitted);
+    /** Completes when the store may be given a chunk or a file, and fails if the disk has no room. */
+    CompletableFuture<Void> awaitStore() {
+        CompletableFuture<Void> ready = new CompletableFuture<>();
+        completeWhenReady(ready);
+        return ready.thenRun(this::requireRoom);
+    }
+
+    private void completeWhenReady(CompletableFuture<Void> ready) {
+        if (keeper.isDiskFull() || keeper.takesNewWork()) {
+            Futures.complete(ready);
         } else {
-            loop.schedule(BACKLOG_PAUSE, () -> admitWhenReady(admitted));
+            loop.schedule(BACKLOG_PAUSE, () -> completeWhenReady(ready));
+        }
+    }
+
+    private void requireRoom() {
+        if (keeper.isDiskFull()) {
+            throw SqlState.DISK_FULL.error("there is no room for another replica");
         }
     }
 }
