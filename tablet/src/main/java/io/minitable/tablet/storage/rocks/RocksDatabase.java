@@ -2,6 +2,7 @@ package io.minitable.tablet.storage.rocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.LongMath;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreOptions;
@@ -87,6 +88,15 @@ final class RocksDatabase implements AutoCloseable {
     /** Inside a call: the bytes of all table files, with those that compactions have written so far. */
     long fileBytes() {
         return files.getTotalSize();
+    }
+
+    /**
+     * Inside a call: lets a compaction begin only if its output would leave room for flushes. RocksDB also fails a flush
+     * that passes the limit, so that is set beyond the end of the disk.
+     */
+    void fitCompactionsIn(long freeBytes, long flushBytes) {
+        files.setCompactionBufferSize(4 * flushBytes);
+        files.setMaxAllowedSpaceUsage(LongMath.saturatedAdd(fileBytes() + 2 * flushBytes, freeBytes));
     }
 
     /** Inside a call: options for a file in the format of the rows, which the caller closes. */

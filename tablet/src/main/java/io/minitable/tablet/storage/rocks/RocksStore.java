@@ -49,6 +49,9 @@ public final class RocksStore implements Store {
     private final WriteOptions withoutLog;
     private final AtomicLong rowFiles = new AtomicLong();
 
+    /** Those under way. They are what frees a full disk, and their output is far smaller than RocksDB would allow for. */
+    private final AtomicLong reclaims = new AtomicLong();
+
     /** Reused, as it keeps the memory of its largest batch. Guarded by this object's monitor. */
     private WriteBatch pending;
 
@@ -171,10 +174,16 @@ public final class RocksStore implements Store {
     @Override
     public void reclaim(Span span) {
         RocksDatabase open = database;
+        reclaims.incrementAndGet();
         try (CompactRangeOptions compact = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
-            open.run(rocks -> rocks.compactRange(open.family(span.space()), span.start(), span.end(), compact));
+            open.run(rocks -> {
+                open.fitCompactionsIn(Long.MAX_VALUE, options.writeBufferBytes());
+                rocks.compactRange(open.family(span.space()), span.start(), span.end(), compact);
+            });
+        } finally {
+            reclaims.decrementAndGet();
         }
     }
 
@@ -223,6 +232,8 @@ public final class RocksStore implements Store {
             // Writes are held only for work that RocksDB means to do.
             boolean inDebt = unmerged > RocksTuning.maxUnmergedBytes(options, merged)
                     && rocks.getLongProperty(rows, "rocksdb.estimate-pending-compaction-bytes") > 0;
+            long freeBytes = directory.toFile().getUsableSpace();
+            open.fitCompactionsIn(reclaims.get() > 0 ? Long.MAX_VALUE : freeBytes, options.writeBufferBytes());
             return new StoreHealth(
                     RocksTuning.backlog(buffers, files, inDebt),
                     buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20)
@@ -230,7 +241,7 @@ public final class RocksStore implements Store {
                     bufferedBytes >= options.writeBufferBytes(),
                     diskId,
                     open.fileBytes(),
-                    directory.toFile().getUsableSpace());
+                    freeBytes);
         });
     }
 
