@@ -114,8 +114,7 @@ class TabletFaultsTest {
         try {
             for (Runnable step : steps) {
                 step.run();
-                cluster.servers.forEach(
-                        server -> server.store.reclaim(ALL_ROWS));
+                cluster.servers.forEach(server -> server.store.reclaim(ALL_ROWS));
             }
             assertThat(cluster.servers.getFirst().rowsAround(100)).hasSize(97);
             assertThat(cluster.servers.getFirst().rowsAround(0)).hasSize(99);

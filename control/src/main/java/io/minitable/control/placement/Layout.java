@@ -23,8 +23,10 @@ public final class Layout {
     private static final double SMALL_WRITES_PER_SECOND = 500;
     private static final double TOLERATED_SHARE = 0.1;
 
-    // The two marks on a disk lie at these shares of the way from the mean fullness to a full disk. No move for load passes
-    // the first, and moves for disk begin at the second, so neither kind undoes the other. They are at least 41% and 50%.
+    // The two marks on a disk lie at these shares of the way from the mean fullness to a full disk. No move for load
+    // passes
+    // the first, and moves for disk begin at the second, so neither kind undoes the other. They are at least 41% and
+    // 50%.
     private static final double ROOM_MARK = 0.05;
     private static final double CROWDED_MARK = 0.2;
     private static final double LEAST_MEAN_FULLNESS = 0.375;
@@ -61,7 +63,9 @@ public final class Layout {
 
         /** The share of its disk that its tablets would take, with these bytes more. */
         double fullness(long addedBytes) {
-            return server.disk().isKnown() ? (double) (bytes + addedBytes) / server.disk().capacityBytes() : 0;
+            return server.disk().isKnown()
+                    ? (double) (bytes + addedBytes) / server.disk().capacityBytes()
+                    : 0;
         }
 
         /** Whether a move that is only for balance may end here. */
@@ -173,7 +177,8 @@ public final class Layout {
         Holder holder = holders.get(serverId);
         return holder != null
                 ? holder
-                : new Holder(new Server(serverId, "", Server.Liveness.GONE, false, false, Server.Room.NONE, Server.Disk.UNKNOWN));
+                : new Holder(new Server(
+                        serverId, "", Server.Liveness.GONE, false, false, Server.Room.NONE, Server.Disk.UNKNOWN));
     }
 
     List<Holder> holdersOf(Tablet tablet) {
@@ -188,7 +193,9 @@ public final class Layout {
 
     /** What a replica costs its server: 1 for the mean tablet of a busy cluster, 0.2 when empty and idle. */
     double weight(Tablet tablet) {
-        return EMPTY_WEIGHT + 0.2 * tablet.bytes() / typicalBytes + 0.6 * tablet.writesPerSecond() / typicalWritesPerSecond;
+        return EMPTY_WEIGHT
+                + 0.2 * tablet.bytes() / typicalBytes
+                + 0.6 * tablet.writesPerSecond() / typicalWritesPerSecond;
     }
 
     /** The difference in load between two servers that is not worth a move. */

@@ -31,7 +31,14 @@ final class ReplicaChooser {
 
     private final Layout layout;
 
-    private record Rank(Holder holder, boolean silent, int sharedHosts, double shortage, boolean loaded, int copysetCost, int sharedTablets) {}
+    private record Rank(
+            Holder holder,
+            boolean silent,
+            int sharedHosts,
+            double shortage,
+            boolean loaded,
+            int copysetCost,
+            int sharedTablets) {}
 
     ReplicaChooser(Layout layout) {
         this.layout = layout;
@@ -44,7 +51,9 @@ final class ReplicaChooser {
         for (Holder holder : eligible) {
             if (!kept.contains(holder)) {
                 candidates.add(holder);
-                lightest = holder.server.takesReplicas() && layout.shortage(holder) == 0 ? Math.min(lightest, holder.load) : lightest;
+                lightest = holder.server.takesReplicas() && layout.shortage(holder) == 0
+                        ? Math.min(lightest, holder.load)
+                        : lightest;
             }
         }
         double heavy = lightest + layout.tolerance();

@@ -117,7 +117,8 @@ public final class ReplicaRepairer {
 
     private List<Holder> eligible(Tablet tablet) {
         return layout.holders().stream()
-                .filter(holder -> holder.server.takesReplicas() && !tablet.replicas().contains(holder.id()))
+                .filter(holder ->
+                        holder.server.takesReplicas() && !tablet.replicas().contains(holder.id()))
                 .toList();
     }
 

@@ -20,7 +20,8 @@ class DiskBalanceTest {
     private final ModelCluster cluster = new ModelCluster();
 
     private ModelCluster withOneSmallDisk() {
-        return cluster.addDisks(20 * GB, 100 * GB, 100 * GB, 100 * GB, 100 * GB, 100 * GB).createTablets(200);
+        return cluster.addDisks(20 * GB, 100 * GB, 100 * GB, 100 * GB, 100 * GB, 100 * GB)
+                .createTablets(200);
     }
 
     @Test
@@ -50,7 +51,8 @@ class DiskBalanceTest {
         List<Move> moves = new ArrayList<>();
 
         for (int pass = 0; pass < 200; pass++) {
-            moves.addAll(cluster.resize(_ -> random.nextLong(400 * MB, 480 * MB)).settle());
+            moves.addAll(
+                    cluster.resize(_ -> random.nextLong(400 * MB, 480 * MB)).settle());
         }
 
         assertThat(moves).hasSizeLessThanOrEqualTo(5);
@@ -82,7 +84,9 @@ class DiskBalanceTest {
 
     @Test
     void aServerThatIsLightForLackOfRoomMakesNoOtherLookHeavy() {
-        cluster.addDisks(GB / 10, 100 * GB, 100 * GB, 100 * GB).createTablets(100).put(List.of(1L, 2L, 3L), 0);
+        cluster.addDisks(GB / 10, 100 * GB, 100 * GB, 100 * GB)
+                .createTablets(100)
+                .put(List.of(1L, 2L, 3L), 0);
         cluster.resize(tablet -> tablet.id() <= 100 ? 400 * MB : 45 * MB).settle();
 
         assertThat(cluster.replicasOn(1)).isEqualTo(1);

@@ -35,7 +35,16 @@ final class ModelCluster {
     ModelCluster addDisks(LongFunction<String> hostOf, long... capacities) {
         for (long capacity : capacities) {
             long id = servers.size() + 1L;
-            servers.put(id, new Server(id, hostOf.apply(id), Server.Liveness.UP, false, false, Server.Room.AMPLE, new Server.Disk(0, capacity)));
+            servers.put(
+                    id,
+                    new Server(
+                            id,
+                            hostOf.apply(id),
+                            Server.Liveness.UP,
+                            false,
+                            false,
+                            Server.Room.AMPLE,
+                            new Server.Disk(0, capacity)));
         }
         return this;
     }
@@ -47,7 +56,9 @@ final class ModelCluster {
     }
 
     DoubleSummaryStatistics fullness() {
-        return layout().holders().stream().mapToDouble(holder -> holder.fullness(0)).summaryStatistics();
+        return layout().holders().stream()
+                .mapToDouble(holder -> holder.fullness(0))
+                .summaryStatistics();
     }
 
     ModelCluster createTablets(int count) {

@@ -41,7 +41,13 @@ final class IncomingRows {
     }
 
     /** @param requireWanted throws if the tablet's keys have been erased meanwhile */
-    IncomingRows(StoreKeeper keeper, Worker worker, TransferPace pace, List<Span> spans, long fileBytes, Runnable requireWanted) {
+    IncomingRows(
+            StoreKeeper keeper,
+            Worker worker,
+            TransferPace pace,
+            List<Span> spans,
+            long fileBytes,
+            Runnable requireWanted) {
         this.keeper = keeper;
         this.worker = worker;
         this.pace = pace;
@@ -72,7 +78,8 @@ final class IncomingRows {
         target.bytes += bytes;
         return worker.run(() -> {
             for (int i = 0; i < chunk.getKeysCount(); i++) {
-                target.file.add(chunk.getKeys(i).toByteArray(), chunk.getValues(i).toByteArray());
+                target.file.add(
+                        chunk.getKeys(i).toByteArray(), chunk.getValues(i).toByteArray());
             }
         });
     }
@@ -82,11 +89,13 @@ final class IncomingRows {
         if (ended == null) {
             return Futures.done();
         }
-        return marked.thenCompose(_ -> worker.run(ended.file::seal)).thenCompose(_ -> pace.awaitStore()).thenRun(() -> {
-            requireWanted.run();
-            draft = null;
-            ended.file.ingest();
-        });
+        return marked.thenCompose(_ -> worker.run(ended.file::seal))
+                .thenCompose(_ -> pace.awaitStore())
+                .thenRun(() -> {
+                    requireWanted.run();
+                    draft = null;
+                    ended.file.ingest();
+                });
     }
 
     /** Completes when gets find all the rows. */

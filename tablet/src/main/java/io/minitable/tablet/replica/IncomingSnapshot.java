@@ -81,24 +81,30 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
 
     @Override
     public CompletableFuture<StateMachine<List<WriteResult>>> finish(long index) {
-        return (files == null ? Futures.done() : files.finish()).thenCompose(_ -> pace.awaitStore()).thenCompose(_ -> {
-            requireWanted();
-            // A sender that met a corrupt file has not applied all that its group believes.
-            if (Math.max(1, header.getProgress().getAppliedIndex()) != index) {
-                throw abandoned();
-            }
-            TabletProgress progress =
-                    header.getProgress().toBuilder().setAppliedIndex(index).build();
-            Tablet tablet = StoredTablets.complete(
-                    keeper.store(), record().toBuilder().setLogFrom(logFrom).build(), progress, clients);
-            Replica replica = replicas.add(tablet);
-            return keeper.flush().thenApply(_ -> {
-                if (!replicas.holds(replica)) {
-                    throw abandoned();
-                }
-                return replica;
-            });
-        });
+        return (files == null ? Futures.done() : files.finish())
+                .thenCompose(_ -> pace.awaitStore())
+                .thenCompose(_ -> {
+                    requireWanted();
+                    // A sender that met a corrupt file has not applied all that its group believes.
+                    if (Math.max(1, header.getProgress().getAppliedIndex()) != index) {
+                        throw abandoned();
+                    }
+                    TabletProgress progress = header.getProgress().toBuilder()
+                            .setAppliedIndex(index)
+                            .build();
+                    Tablet tablet = StoredTablets.complete(
+                            keeper.store(),
+                            record().toBuilder().setLogFrom(logFrom).build(),
+                            progress,
+                            clients);
+                    Replica replica = replicas.add(tablet);
+                    return keeper.flush().thenApply(_ -> {
+                        if (!replicas.holds(replica)) {
+                            throw abandoned();
+                        }
+                        return replica;
+                    });
+                });
     }
 
     private void requireWanted() {

@@ -174,7 +174,8 @@ public final class StoreKeeper {
 
     /** What the store could grow to before writes are refused. It is at least 1. */
     public long capacityBytes() {
-        return Math.max(1, LongMath.saturatedAdd(health.usedBytes(), health.freeBytes() - settings.reservedDiskBytes()));
+        return Math.max(
+                1, LongMath.saturatedAdd(health.usedBytes(), health.freeBytes() - settings.reservedDiskBytes()));
     }
 
     /** The reserve is for flushes, compactions and deletions, which are what can make room again. */

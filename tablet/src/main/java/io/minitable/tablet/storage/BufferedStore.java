@@ -37,7 +37,8 @@ public final class BufferedStore implements Store {
     private boolean acceptedWrites = true;
 
     /** Edits that are closed to additions, and the snapshot or file that is due right after them. */
-    private record Run(long number, EditBuffer edits, @Nullable Runnable sequel) {}
+    private record Run(
+            long number, EditBuffer edits, @Nullable Runnable sequel) {}
 
     /** A task that {@code background} is given may throw a {@link StoreException}; its run then stays in line. */
     public BufferedStore(Store store, Executor background, long runBytes) {

@@ -154,7 +154,8 @@ public final class MemoryStore implements Store {
 
     @Override
     public StoreHealth health() {
-        return new StoreHealth(backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE, "nothing", false, 0, 0, freeBytes);
+        return new StoreHealth(
+                backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE, "nothing", false, 0, 0, freeBytes);
     }
 
     @Override

@@ -134,7 +134,9 @@ class RocksStoreTest {
 
             assertThat(store.health().flushDue()).isFalse();
             assertThat(store.health().usedBytes())
-                    .isEqualTo(tableFiles().stream().mapToLong(file -> file.toFile().length()).sum());
+                    .isEqualTo(tableFiles().stream()
+                            .mapToLong(file -> file.toFile().length())
+                            .sum());
         }
     }
 

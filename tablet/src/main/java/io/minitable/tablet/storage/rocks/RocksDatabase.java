@@ -59,7 +59,8 @@ final class RocksDatabase implements AutoCloseable {
         databaseOptions = tuning.database();
         rowOptions = tuning.family(Space.ROWS);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Space.values())
-                .map(space -> new ColumnFamilyDescriptor(name(space), space == Space.ROWS ? rowOptions : tuning.family(space)))
+                .map(space -> new ColumnFamilyDescriptor(
+                        name(space), space == Space.ROWS ? rowOptions : tuning.family(space)))
                 .toList();
         try {
             files = tuning.own(new SstFileManager(Env.getDefault()));

@@ -27,7 +27,9 @@ final class RocksRowFile implements RowFile {
 
     static RocksRowFile create(RocksDatabase database, Path path) {
         return database.call(_ -> {
-            try (EnvOptions writing = new EnvOptions().setBytesPerSync(RocksTuning.SYNC_BYTES).setAllowFallocate(false);
+            try (EnvOptions writing = new EnvOptions()
+                            .setBytesPerSync(RocksTuning.SYNC_BYTES)
+                            .setAllowFallocate(false);
                     Options format = database.rowFileOptions()) {
                 SstFileWriter writer = new SstFileWriter(writing, format);
                 try {
@@ -55,7 +57,8 @@ final class RocksRowFile implements RowFile {
     @Override
     public void ingest() {
         try (IngestExternalFileOptions linking = new IngestExternalFileOptions().setMoveFiles(true)) {
-            database.run(rocks -> rocks.ingestExternalFile(database.family(Space.ROWS), List.of(path.toString()), linking));
+            database.run(
+                    rocks -> rocks.ingestExternalFile(database.family(Space.ROWS), List.of(path.toString()), linking));
         }
     }
 

@@ -107,9 +107,11 @@ final class RocksTuning implements AutoCloseable {
             table.setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
             family.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
             // Merging the keys in turn always takes the part that has gathered the most.
-            family.setCompressionType(CompressionType.LZ4_COMPRESSION).setCompactionPriority(CompactionPriority.RoundRobin);
+            family.setCompressionType(CompressionType.LZ4_COMPRESSION)
+                    .setCompactionPriority(CompactionPriority.RoundRobin);
         } else {
-            family.setLevel0FileNumCompactionTrigger(space == Space.CHANGES ? CHANGES_LEVEL0_FILES : STATE_LEVEL0_FILES);
+            family.setLevel0FileNumCompactionTrigger(
+                    space == Space.CHANGES ? CHANGES_LEVEL0_FILES : STATE_LEVEL0_FILES);
         }
         return family.setTableFormatConfig(table);
     }
