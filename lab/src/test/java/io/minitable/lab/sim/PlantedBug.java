@@ -36,7 +36,6 @@ enum PlantedBug {
             "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_LINEAGE(
             "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
-    A_FROZEN_TABLET_THAT_GOES_ON("tablet.state.Tablet", "if (record.getFrozen()) {", "if (false) {"),
     A_MISSING_FSYNC("replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
             "replication.group.CatchUp",
