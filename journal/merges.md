@@ -40,6 +40,18 @@ Rows are copied, so only a right tablet of up to 64 MB merges by itself.
 12101251 at 74ffd786, restored servers merged before the left tablet had committed anything, and so it seemed to have lived through the writes that it had lost.
 No witness spoke. That was the only failure in 5,600 seeds. Each half's way now first ends at its own time, with an empty branch.
 
+## What the next 18,000 seeds found
+
+| seed at 2b85055b | what | change |
+| --- | --- | --- |
+| 12120047 | The wrong guess above. | |
+| 12080915, and 1019 at 8f99f3aa | The judge excused a forced tablet's keys as they were listed some seconds before the force, which was enough while ranges only shrank. The tablet had absorbed a neighbour since. | It excuses the keys that a tablet had while it was being forced. The force's notice now names them too, since an operator could be misled alike. |
+| 12080915 | An operator's split and another's merge of one boundary undid each other dozens of times a second, as neither saw its own end. | A split waits half a second after a merge. |
+| 12141091 | A survivor applied a split after it was chosen, so its successor never started. A second force left the child's keys to no tablet, with nothing to force. | Any keys that a force leaves uncovered are listed as a lost tablet. The child's rows are only in the files that were set aside. |
+
+About one restore in a hundred still ends refused, with or without merges: the only replicas of a tablet predate a split whose child is in service.
+Cutting the survivor down to the keys that are still its own would end that.
+
 ## Operators' boundaries
 
 They are pinned for good. A pin that lapses after a time would undo the splits of a table that is made on Friday and loaded on Monday, and

@@ -214,17 +214,22 @@ final class ForcedRecovery {
                         .endsAfter(Messages.range(survivor.tablet().getKeys()));
         return ControlCommand.ForceTablet.newBuilder()
                 .setSurvivor(survivor(survivor))
-                .setNotice("tablet %d continues from the replica on %s; its writes after %s may be lost%s"
-                        .formatted(
-                                tablet.getTabletId(),
-                                survivor.node().getName(),
-                                Micros.toInstant(survivor.replica().getLastTimestamp()),
-                                lacksKeys
-                                        ? "; that replica predates a merge, so the keys from (%s) on continue from what is left of the tablets that had them, which may be older, or else are listed as unavailable"
-                                                .formatted(Key.from(survivor.tablet()
-                                                        .getKeys()
-                                                        .getEnd()))
-                                        : ""));
+                .setNotice(
+                        "tablet %d continues from the replica on %s; its writes after %s may be lost; its keys are %s%s"
+                                .formatted(
+                                        tablet.getTabletId(),
+                                        survivor.node().getName(),
+                                        Micros.toInstant(survivor.replica().getLastTimestamp()),
+                                        Messages.range((survivor.tablet().getGrownVersion() > tablet.getGrownVersion()
+                                                        ? survivor.tablet()
+                                                        : tablet)
+                                                .getKeys()),
+                                        lacksKeys
+                                                ? "; that replica predates a merge, so the keys from (%s) on continue from what is left of the tablets that had them, which may be older, or else are listed as unavailable"
+                                                        .formatted(Key.from(survivor.tablet()
+                                                                .getKeys()
+                                                                .getEnd()))
+                                                : ""));
     }
 
     private CompletableFuture<ControlCommand.ForceTablet.Builder> fromNothing(

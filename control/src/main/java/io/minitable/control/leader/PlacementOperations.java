@@ -51,7 +51,8 @@ final class PlacementOperations {
         TableTablets table = term.directory().table(tableId).orElseThrow();
         Key key = Key.from(request.getKey());
         TabletDescriptor tablet = table.tabletAt(key).getTablet();
-        if (merges.isUnderWay(tablet)) {
+        if (merges.isUnderWay(tablet)
+                || !tablets.status(tablet.getTabletId()).wholeUntil.hasPassed(term.nowNanos())) {
             return Operation.waiting("tablet " + tablet.getTabletId() + " is merging");
         }
         Optional<NodeRef> leader = tablets.leader(tablet);

@@ -41,6 +41,9 @@ final class TabletMerges {
     /** A merge that has not frozen its tablet by then is given up. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** Long enough for an operator's merge to see that it is done, before another's split brings the boundary back. */
+    private static final Duration REST = Duration.ofMillis(500);
+
     private final Term term;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
@@ -250,6 +253,9 @@ final class TabletMerges {
                 .setSource(source)
                 .build();
         commands.send(tablets.leader(left).orElseThrow(), TabletAdminMethods.ABSORB, request)
-                .thenAccept(merged -> merged.ifPresent(tablets::learn));
+                .thenAccept(merged -> merged.ifPresent(tablet -> {
+                    tablets.status(tablet.getTabletId()).wholeUntil.set(term.nowNanos(), REST);
+                    tablets.learn(tablet);
+                }));
     }
 }

@@ -25,6 +25,9 @@ final class TabletStatus {
 
     final Deadline nextAbsorb = new Deadline();
 
+    /** Until then an operator's split waits, since it has just absorbed a neighbour. */
+    final Deadline wholeUntil = new Deadline();
+
     /** Until then it absorbs no neighbour by itself, since its load may come back. */
     final Deadline apartUntil = new Deadline();
 

@@ -35,7 +35,7 @@ final class Forces {
             case RECLAIMED -> directory.reclaim(command.getReclaimed());
             case SURVIVOR -> {
                 directory.succeed(entry, command.getSurvivor(), holderId);
-                undoMerges(lost, command);
+                coverOtherKeys(lost, command);
             }
             case EMPTY_ON, SOURCE_NOT_SET -> {
                 TableTablets table = directory.table(lost.getTableId()).orElseThrow();
@@ -50,20 +50,19 @@ final class Forces {
     }
 
     /**
-     * A survivor from before a merge lacks the absorbed keys. They go on from what is left of the tablets that had them, and any
-     * others are listed as lost.
+     * A survivor from before a merge lacks the absorbed keys, which go on from what is left of the tablets that had them. Any other
+     * keys that no tablet has now are listed as lost, such as those of a child that an earlier force gave up.
      */
-    private void undoMerges(TabletDescriptor lost, ControlCommand.ForceTablet command) {
+    private void coverOtherKeys(TabletDescriptor lost, ControlCommand.ForceTablet command) {
         TabletDescriptor held = command.getSurvivor().getTablet();
-        if (held.getGrownVersion() >= lost.getGrownVersion()) {
-            return;
-        }
         TableTablets table = directory.table(lost.getTableId()).orElseThrow();
         List<TabletDescriptor> successors = new ArrayList<>(List.of(held));
+        boolean predatesMerge = held.getGrownVersion() < lost.getGrownVersion();
         for (ControlCommand.Survivor absorbed : command.getAbsorbedList()) {
             KeyRange keys = Messages.range(absorbed.getTablet().getKeys());
-            if (successors.stream()
-                    .noneMatch(other -> Messages.range(other.getKeys()).overlaps(keys))) {
+            if (predatesMerge
+                    && successors.stream()
+                            .noneMatch(other -> Messages.range(other.getKeys()).overlaps(keys))) {
                 directory.succeed(directory.addLost(lost, keys.start(), store.nextId()), absorbed, store.nextId());
                 successors.add(absorbed.getTablet());
             }

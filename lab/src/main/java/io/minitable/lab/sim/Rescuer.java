@@ -13,9 +13,11 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -23,6 +25,7 @@ import java.util.function.Consumer;
 final class Rescuer {
     private static final int ROUNDS = 6;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration LISTING_INTERVAL = Duration.ofMillis(500);
     private static final Duration LIFE_OF_A_COMMAND = Duration.ofSeconds(30);
 
     private final SimulatedCluster cluster;
@@ -30,6 +33,9 @@ final class Rescuer {
     private final Consumer<String> note;
     private final Excuses excuses = new Excuses();
     private final List<Catalog.Table> tablesBefore = new ArrayList<>();
+    /** The tablets as they were listed while a force was under way. Merges may have widened them since it was decided on. */
+    private final Set<TabletRoute> listedDuringForces = new LinkedHashSet<>();
+
     private boolean sourceMayGoBack;
 
     Rescuer(SimulatedCluster cluster, Consumer<String> note) {
@@ -54,6 +60,7 @@ final class Rescuer {
         sourceMayGoBack = true;
         CompletableFuture<String> forced = cluster.control().forceTablet(route.getTabletId(), acceptEmpty);
         world.schedule(LIFE_OF_A_COMMAND.toNanos(), () -> forced.cancel(false));
+        listUntil(forced);
         return forced.handle((notice, failure) -> {
             note.accept("force of tablet " + route.getTabletId() + ": " + (failure == null ? notice : failure));
             if (failure == null || !MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
@@ -61,6 +68,15 @@ final class Rescuer {
             }
             return true;
         });
+    }
+
+    private void listUntil(CompletableFuture<?> end) {
+        if (!end.isDone()) {
+            var _ = cluster.control()
+                    .listTablets()
+                    .thenAccept(tablets -> tablets.forEach(tablet -> listedDuringForces.add(tablet.getRoute())));
+            world.schedule(LISTING_INTERVAL.toNanos(), () -> listUntil(end));
+        }
     }
 
     void forceControllers(SimulatedNode survivor) {
@@ -149,8 +165,15 @@ final class Rescuer {
         return world.await(cluster.control().listKeptData().exceptionally(_ -> List.of()));
     }
 
-    /** Excuses the keys that are listed as lost. */
+    /** Excuses the keys that are listed as lost, and those of the tablets that forces have given up. */
     void noteLosses() {
+        Catalog catalog = cluster.catalog();
+        for (TabletRoute route : listedDuringForces) {
+            catalog.table(route.getTableId())
+                    .filter(table ->
+                            table.descriptor().getAbandonedTabletIdsList().contains(route.getTabletId()))
+                    .ifPresent(table -> excuses.add(table.id(), Messages.range(route.getKeys())));
+        }
         cluster.lostWrites().forEach(loss -> excuses.add(loss.getTableId(), Messages.range(loss.getKeys())));
     }
 

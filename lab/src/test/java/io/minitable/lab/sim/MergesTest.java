@@ -291,6 +291,56 @@ class MergesTest {
     }
 
     @Test
+    void aMergeAndASplitThatAreAskedForAtOnceBothEnd() {
+        scene.network.hold(packet -> packet.method().equals(TabletAdminMethods.ABSORB));
+        CompletableFuture<String> merge = scene.cluster.control().mergeTablet(tableId, Key.of(MIDDLE));
+        scene.runSeconds(1);
+        CompletableFuture<String> split = scene.cluster.control().splitTablet(TABLE, Key.of(MIDDLE));
+        scene.stopHolding();
+
+        scene.runUntil(() -> merge.isDone() && split.isDone());
+
+        assertThat(scene.count("control.decisions merge_operator")).isOne();
+        finish(2);
+    }
+
+    @Test
+    void keysThatASurvivorSplitOffAfterItWasChosenAreListedSoThatTheyCanBeForced() {
+        SimulatedNode survivor = scene.replicas(MIDDLE).stream()
+                .filter(node -> !node.equals(scene.leader(MIDDLE)))
+                .findFirst()
+                .orElseThrow();
+        List<SimulatedNode> away = scene.replicas(MIDDLE).stream()
+                .filter(node -> !node.equals(survivor))
+                .toList();
+        scene.network.isolate(survivor.name());
+        scene.network.hold(packet -> packet.method().equals(TabletAdminMethods.REPORT)
+                || packet.method().equals(TabletAdminMethods.ABANDON)
+                || (packet.method().equals(TabletAdminMethods.SPLIT) && packet.isAnswer()));
+        CompletableFuture<String> split = scene.cluster.control().splitTablet(TABLE, Key.of(MIDDLE + 5));
+        scene.runUntil(() -> local(away.getFirst(), MIDDLE + 5).range().start().equals(Key.of(MIDDLE + 5)));
+        split.cancel(false);
+        away.forEach(SimulatedNode::crash);
+        scene.network.heal();
+        scene.network.hold(packet -> packet.method().equals(TabletAdminMethods.ABANDON));
+        scene.runSeconds(5);
+        var _ = scene.cluster
+                .control()
+                .forceTablet(scene.tablet(MIDDLE).getRoute().getTabletId(), false);
+        scene.cluster.await("the force", () -> scene.tablet(MIDDLE).getState().equals("starting"));
+        away.forEach(SimulatedNode::revive);
+        scene.runSeconds(10);
+        scene.stopHolding();
+        scene.runSeconds(5);
+
+        scene.force(MIDDLE, false);
+
+        assertThat(scene.tablet(MIDDLE + 5).getDetail()).contains("accept_empty");
+        scene.force(MIDDLE + 5, true);
+        awaitWhole();
+    }
+
+    @Test
     void theFirstTabletHasNothingToMergeInto() {
         assertThatThrownBy(() -> scene.merge(0)).hasMessageContaining("first tablet");
     }
