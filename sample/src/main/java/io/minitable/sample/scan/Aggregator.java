@@ -53,9 +53,9 @@ final class Aggregator implements Sink {
         return groups;
     }
 
-    /** From now on, rows are taken out of the groups. */
-    void startRemoving() {
-        removing = true;
+    /** Whether the rows from now on are taken out of the groups. */
+    void setRemoving(boolean now) {
+        removing = now;
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ final class Groups {
     /** Groups that have lost all their rows stay in the table, up to this many more than there are others. */
     private static final int MAX_EMPTY_GROUPS = 1024;
 
+    private static final int FEW_ROWS_SHARE = 8;
+
     private final List<Scalar> keys;
     private final List<StringPool> pools;
     private final WideCodes wideCodes;
@@ -43,6 +46,7 @@ final class Groups {
     private final List<Result> results = new ArrayList<>();
     private final BitSet shrunk = new BitSet();
     private int capacity;
+    private boolean hasShrunk;
 
     /** The rows that pass a filter. The first lane has them all. */
     record Lane(Scalar filter, Counts rows, List<Input> inputs) {}
@@ -181,22 +185,63 @@ final class Groups {
         }
     }
 
-    /** Ends the removal of rows, and says whether the groups are still exact and worth keeping. */
-    boolean settle() {
+    /** Ends the removal of rows, and gives the groups that are no longer as good as ones made from the rows that remain. */
+    BitSet settle() {
+        var doubtful = new BitSet();
         for (Result result : results) {
             for (int group = -1; result.state != null && (group = shrunk.nextSetBit(group + 1)) >= 0; ) {
                 if (!result.state.settle(group, result.rows(group))) {
-                    return false;
+                    doubtful.set(group);
                 }
             }
         }
-        boolean unchanged = shrunk.isEmpty();
+        hasShrunk |= !shrunk.isEmpty();
         shrunk.clear();
-        if (unchanged) {
+        return doubtful;
+    }
+
+    boolean isWorthKeeping() {
+        if (!hasShrunk) {
             return true;
         }
+        hasShrunk = false;
         long live = lanes.getFirst().rows.nonZero();
         return !table.metNegativeZero() && table.size() - live <= live + MAX_EMPTY_GROUPS;
+    }
+
+    /** For each key, the values that some groups have. Null unless the groups with such values have few of all the rows. */
+    @Nullable
+    List<ValueSet> keysOfFewRows(BitSet groups) {
+        if (keys.isEmpty() || keys.stream().anyMatch(key -> Domain.of(key) == Domain.FLOAT)) {
+            return null;
+        }
+        List<ValueSet> values = IntStream.range(0, keys.size())
+                .mapToObj(key -> ValueSet.of(groups.stream()
+                        .filter(group -> !table.isNull(group, key))
+                        .mapToLong(group -> table.key(group, key))))
+                .toList();
+        long all = 0;
+        long some = 0;
+        for (int group = 0; group < table.size(); group++) {
+            long rows = lanes.getFirst().rows.get(group);
+            boolean has = keys.size() > 1 || groups.get(group) || table.isNull(group, 0);
+            for (int key = 0; has && key < keys.size(); key++) {
+                has = table.isNull(group, key) || values.get(key).hasAny(table.key(group, key), table.key(group, key));
+            }
+            all += rows;
+            some += has ? rows : 0;
+        }
+        return some * FEW_ROWS_SHARE <= all ? values : null;
+    }
+
+    /** Keeps the rows of which each key is NULL or has one of these values. */
+    Condition having(Compiler compiler, List<ValueSet> values) {
+        return new Condition.All(IntStream.range(0, keys.size())
+                .<Condition>mapToObj(key -> new Condition.Unless(new Membership(
+                        compiler.key(keys.get(key), pools.get(key)),
+                        false,
+                        values.get(key).complement())))
+                .toList());
     }
 
     /** A bitmap of the counts that are not 0. */

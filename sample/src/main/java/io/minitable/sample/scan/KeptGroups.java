@@ -8,6 +8,7 @@ import io.minitable.sample.block.ShardView;
 import io.minitable.sample.block.Slice;
 import io.minitable.sql.fragment.Fragment;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -93,10 +94,33 @@ final class KeptGroups {
         Condition before = window.condition(times);
         changes.added().forEach(slice -> worker.run(slice, before));
         runEdge(worker, visible, window, entering);
-        aggregator.startRemoving();
+        aggregator.setRemoving(true);
         changes.removed().forEach(slice -> worker.run(slice, before));
         runEdge(worker, visible, window, leaving);
-        return taken.settle();
+        BitSet doubtful = taken.settle();
+        return taken.isWorthKeeping() && (doubtful.isEmpty() || remake(doubtful, aggregator, scan, fragment, view));
+    }
+
+    /** Empties some groups and fills them again, if they have few rows. Finding those reads only the filter's and the keys' columns. */
+    private static boolean remake(
+            BitSet doubtful, Aggregator aggregator, Scan scan, Fragment fragment, ShardView view) {
+        Groups groups = aggregator.groups();
+        List<ValueSet> keys = groups.keysOfFewRows(doubtful);
+        if (keys == null) {
+            return false;
+        }
+        List<Frame> rows = scan.run(
+                        fragment,
+                        view.slices(),
+                        (compiler, _) -> new GroupRows(groups.having(compiler, keys)),
+                        GroupRows::merge)
+                .frames();
+        Scan.Worker<Aggregator> worker = scan.worker(new Compiler(true), List.of(), List.of(), aggregator);
+        rows.forEach(worker::run);
+        boolean emptied = groups.settle().isEmpty();
+        aggregator.setRemoving(false);
+        rows.forEach(worker::run);
+        return emptied;
     }
 
     private void runEdge(Scan.Worker<Aggregator> worker, List<Slice> visible, Window window, ValueSet edge) {

@@ -269,4 +269,35 @@ class SameAsDuckDbTest {
                     false);
         }
     }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void smallGroupsThatLoseTheirExtremesAreMadeAnew(int seed) {
+        fill(seed, 1);
+        List<Fragment> panels = Stream.of(List.of("coded"), List.of("day"), List.of("plain", "flag"), List.of("small"))
+                .map(keys -> grouped(
+                        keys.stream()
+                                .map(key -> call("not", call("is null", column(key))))
+                                .limit(seed % 2 == 0 ? 2 : 0)
+                                .toList(),
+                        keys.stream().<Scalar>map(RandomTable::column).toList(),
+                        List.of(
+                                new PartialAggregate(PartialAggregate.Function.MAX, List.of(column("id")), null),
+                                new PartialAggregate(PartialAggregate.Function.MIN, List.of(column("bytes")), null),
+                                new PartialAggregate(PartialAggregate.Function.MIN, List.of(column("huge")), null),
+                                new PartialAggregate(
+                                        PartialAggregate.Function.VALUE_COUNTS, List.of(column("whole")), null),
+                                scalars.aggregate())))
+                .toList();
+        int reuses = 0;
+        for (int round = 0; round < 8; round++) {
+            for (Fragment panel : panels) {
+                twin.check(panel, true);
+                reuses += twin.reused() ? 1 : 0;
+            }
+            table.churn(15);
+            twin.load(table.shard.view());
+        }
+        assertThat(reuses).isGreaterThan(seed % 2 == 0 ? 14 : 0);
+    }
 }

@@ -169,6 +169,19 @@ class ScanExecutorTest {
     }
 
     @Test
+    void aGroupThatLosesItsExtremeIsMadeAnewBesideTheOthers() {
+        shard.put(LongStream.range(0, 200)
+                .mapToObj(id -> List.of(id, id / 10, 0.0))
+                .toList());
+        Fragment latest =
+                countsBy(N).withAggregates(List.of(COUNT, new PartialAggregate(Function.MAX, List.of(ID), null)));
+        assertThat(run(latest)).contains(new Object[] {3L, 10L, 39L});
+        shard.delete(List.of(Key.of(39L)));
+        assertThat(run(latest)).hasSize(20).contains(new Object[] {3L, 9L, 38L}, new Object[] {4L, 10L, 49L});
+        assertThat(reused).isTrue();
+    }
+
+    @Test
     void aSecondRoundOfATopListReadsNoBlock() {
         putMany(3, 100);
         Fragment groups = countsBy(N);
