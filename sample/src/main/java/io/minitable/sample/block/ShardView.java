@@ -55,11 +55,6 @@ public final class ShardView implements AutoCloseable {
                 .orElse(List.of());
     }
 
-    /** A bound on the number of visible rows. */
-    public long maxRows() {
-        return slices().stream().mapToLong(Slice::maxRows).sum();
-    }
-
     public Mark mark() {
         return new Mark(
                 scope,

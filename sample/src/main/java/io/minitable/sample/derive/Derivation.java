@@ -10,6 +10,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class Derivation implements DerivedCache.Entry {
     /** The tree of an expression takes several times the memory of its SQL. */
     private static final int BYTES_A_CHARACTER = 16;
 
+    private static final Set<String> LENGTHS = Set.of("length", "char_length", "character_length");
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     /** What was computed for it is cached under this, since its codes mean nothing in another dictionary. */
@@ -30,6 +32,9 @@ final class Derivation implements DerivedCache.Entry {
     final Carrier result;
     final String sql;
     final Optional<LikePattern> like;
+
+    /** Whether it is the length of a column in characters. */
+    final boolean isLength;
 
     /** The call that it is, or is a function of. */
     final Optional<SplitPart> split;
@@ -57,6 +62,9 @@ final class Derivation implements DerivedCache.Entry {
                 variables.stream().map(input -> Grain.of(expression, input)).toList();
         this.result = Carrier.of(expression.type());
         this.like = LikePattern.of(expression);
+        this.isLength = expression instanceof Scalar.Call call
+                && LENGTHS.contains(call.name())
+                && LikePattern.isColumn(call.arguments().getFirst());
         this.owner = owner == null ? this : owner;
         this.split = owner == null ? SplitPart.in(expression) : Optional.empty();
         this.ofSplit = split.filter(part -> !part.call.equals(expression))
@@ -66,6 +74,11 @@ final class Derivation implements DerivedCache.Entry {
             int position = variables.indexOf(variable);
             return inputs.get(position).unpacked("p" + position);
         }));
+    }
+
+    /** Whether it needs no engine. Such an expression has one input, a text, and never fails. */
+    boolean isInPlace() {
+        return like.isPresent() || isLength || asSplit().isPresent();
     }
 
     Optional<SplitPart> asSplit() {

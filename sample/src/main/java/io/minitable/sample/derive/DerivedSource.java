@@ -5,6 +5,7 @@ import io.minitable.sample.scan.Computed;
 import io.minitable.sample.scan.Source;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
@@ -31,6 +32,10 @@ abstract class DerivedSource implements Source {
     public Computed column(Scalar expression, long[] rows) {
         return switch (expression) {
             case Variable variable -> Computed.of(variable(variable, rows));
+            case Constant constant -> {
+                var wanted = new Selection(rowCount(), rows);
+                yield Computed.of(Gather.of(SideColumns.of(constant), new int[wanted.count], wanted, scratch));
+            }
             case Cast cast when keepsValues(cast.value().type(), cast.type()) -> column(cast.value(), rows);
             default -> deriver.compute(expression, this, rows);
         };

@@ -9,6 +9,7 @@ import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.EngineVector;
 import io.minitable.protocol.VectorExpression;
 import io.minitable.sample.block.BlockColumn;
+import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.Dictionary;
 import io.minitable.sample.block.Nulls;
@@ -90,8 +91,8 @@ final class Evaluator {
             this.rows = rows;
             this.findsFailures = findsFailures;
             this.outcomes = new Outcomes(rows.length, derivation.result, strings);
-            boolean inJava = derivation.like.isPresent() || derivation.asSplit().isPresent();
-            this.inputs = IntStream.range(0, inJava ? 0 : columns.size())
+
+            this.inputs = IntStream.range(0, derivation.isInPlace() ? 0 : columns.size())
                     .mapToObj(i -> new InputVector(
                             derivation.inputs.get(i), columns.get(i), Math.min(rows.length, MAX_CALL_ROWS)))
                     .toList();
@@ -99,12 +100,8 @@ final class Evaluator {
 
         /** Returns whether every position in the range got its outcome. */
         boolean run(int from, int to) {
-            if (derivation.like.isPresent()) {
-                match(derivation.like.get());
-                return true;
-            }
-            if (derivation.asSplit().isPresent()) {
-                cut(derivation.asSplit().get());
+            if (derivation.isInPlace()) {
+                runInPlace(texts());
                 return true;
             }
             for (int start = from; start < to; ) {
@@ -126,12 +123,17 @@ final class Evaluator {
             return true;
         }
 
-        private void match(LikePattern pattern) {
-            pattern.match(texts(), rows, outcomes.words, Evaluator.this::throwIfCancelled);
-        }
-
-        private void cut(SplitPart split) {
-            split.cut(texts(), rows, outcomes::setString);
+        private void runInPlace(BytesColumn texts) {
+            derivation.like.ifPresent(
+                    pattern -> pattern.match(texts, rows, outcomes.words, Evaluator.this::throwIfCancelled));
+            derivation.asSplit().ifPresent(split -> split.cut(texts, rows, outcomes::setString));
+            BytesColumn.Reader cells = texts.reader();
+            for (int i = 0; derivation.isLength && i < rows.length; i++) {
+                if (!outcomes.nulls.get(i)) {
+                    cells.seek(rows[i]);
+                    outcomes.words[i] = characters(cells.bytes(), cells.offset(), cells.length());
+                }
+            }
         }
 
         /** The only input, whose NULLs give NULLs. */
@@ -183,6 +185,20 @@ final class Evaluator {
                 run(middle, to);
             }
         }
+    }
+
+    /** The bytes of UTF-8 that do not continue a character. */
+    private static int characters(byte[] text, int offset, int length) {
+        int continuing = 0;
+        int at = offset;
+        for (; at + Long.BYTES <= offset + length; at += Long.BYTES) {
+            long eight = Bytes.longAt(text, at);
+            continuing += Long.bitCount(eight & ~(eight << 1) & 0x8080_8080_8080_8080L);
+        }
+        for (; at < offset + length; at++) {
+            continuing += (text[at] & 0xC0) == 0x80 ? 1 : 0;
+        }
+        return length - continuing;
     }
 
     private EngineVector call(VectorExpression request) {

@@ -13,11 +13,17 @@ import io.minitable.sample.block.IntegerColumn;
 import io.minitable.sample.block.Memory;
 import io.minitable.sample.scan.Unsupported;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +61,23 @@ final class SideColumns {
         return columns.stream().map(SideColumns::finish).toList();
     }
 
+    /** A column of one row. */
+    static BlockColumn of(Constant constant) {
+        SqlType type = constant.type();
+        var column = new SideColumns(type, 1);
+        column.set(
+                0,
+                switch (constant.value()) {
+                    case Number number when column.form != Form.INTEGER -> number.doubleValue();
+                    case Number number -> new BigDecimal(number.toString());
+                    case String text when type.is(PgType.TEXT) || type.is(PgType.VARCHAR) -> text;
+                    case Boolean _, LocalDate _, LocalDateTime _, Instant _, UUID _, byte[] _ -> constant.value();
+                    case null -> null;
+                    default -> throw new Unsupported("a constant of an odd type");
+                });
+        return column.finish();
+    }
+
     private void set(int row, @Nullable Object value) {
         if (value == null) {
             return;
@@ -62,7 +85,7 @@ final class SideColumns {
         Bitmaps.clear(nulls, row);
         byte[] cell = Cells.encode(
                 switch (value) {
-                    case BigDecimal number -> number.setScale(type.scale());
+                    case BigDecimal number -> number.setScale(type.isFixedNumeric() ? type.scale() : 0);
                     case LocalTime time -> TimeUnit.NANOSECONDS.toMicros(time.toNanoOfDay());
                     case Float real -> real.doubleValue();
                     default -> value;

@@ -9,6 +9,7 @@ import io.minitable.protocol.WorkerPage;
 import io.minitable.sample.block.Block;
 import io.minitable.sample.block.BlockRows;
 import io.minitable.sample.block.ShardView;
+import io.minitable.sample.scan.ScanExecutor;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.FragmentSql;
@@ -30,7 +31,8 @@ final class FallbackQuery {
                 read.stream().map(column -> field(column, view)).toList();
         return session.isolating(() -> {
             FragmentSql.loadSides(fragment, session::load);
-            String sql = FragmentSql.select(fragment, session.scan(BlockRows.scan(view.slices(), fields)));
+            String sql = FragmentSql.select(
+                    fragment, session.scan(BlockRows.scan(ScanExecutor.slicesToRead(fragment, view), fields)));
             if (sql.length() > MAX_CODE_CHARACTERS && Sql.codeLength(sql) > MAX_CODE_CHARACTERS) {
                 throw new SqlState("54001")
                         .error(

@@ -137,6 +137,26 @@ final class FloatArithmetic implements Expression {
         }
     }
 
+    /** {@code least} or {@code greatest} of two, which ignore a NULL. */
+    record Extreme(Expression left, Expression right, boolean least) implements Expression {
+        @Override
+        public Vector evaluate(Selection batch) {
+            Vector result = left.evaluate(batch);
+            Vector other = right.evaluate(batch);
+            for (int i = 0; i < result.count; i++) {
+                long one = Domain.order(result.values[i]);
+                long two = Domain.order(other.values[i]);
+                if (result.isNull(i) || (!other.isNull(i) && (least ? two < one : two > one))) {
+                    result.values[i] = other.values[i];
+                }
+            }
+            for (int i = 0; i < result.nulls.length; i++) {
+                result.nulls[i] &= other.nulls[i];
+            }
+            return result.unbounded();
+        }
+    }
+
     /** A function of one float that never fails. */
     record Unary(Kind kind, Expression operand) implements Expression {
         enum Kind {

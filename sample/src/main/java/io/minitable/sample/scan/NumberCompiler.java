@@ -233,7 +233,24 @@ final class NumberCompiler {
         return units == null || divisor == null || divisor <= 0 ? null : new Division(units, divisor, rounding);
     }
 
+    private @Nullable Expression floatExtreme(Call call) {
+        Expression result = null;
+        for (Scalar argument : call.arguments()) {
+            Expression operand = argument.type().equals(call.type()) ? compiler.number(argument) : null;
+            if (operand == null) {
+                return null;
+            }
+            result = result == null
+                    ? operand
+                    : new FloatArithmetic.Extreme(result, operand, call.name().equals("least"));
+        }
+        return result;
+    }
+
     private @Nullable Expression floats(Call call) {
+        if (call.name().equals("least") || call.name().equals("greatest")) {
+            return floatExtreme(call);
+        }
         Scalar first = call.arguments().getFirst();
         Scalar last = call.arguments().getLast();
         if (call.arguments().size() == 1) {

@@ -55,12 +55,15 @@ public final class ScanExecutor {
         if (fragment.aggregated() && cache.has(fragment, view, Window.of(fragment.filter()))) {
             return 0;
         }
+        return slicesToRead(fragment, view).stream().mapToLong(Slice::maxRows).sum();
+    }
+
+    /** Those of a view's slices that may have a row which passes a fragment's filter. */
+    public static List<Slice> slicesToRead(Fragment fragment, ShardView view) {
         try {
-            return Scan.notRuledOut(fragment, view.slices()).stream()
-                    .mapToLong(Slice::maxRows)
-                    .sum();
-        } catch (Unsupported leftToDuckDb) {
-            return view.maxRows();
+            return Scan.notRuledOut(fragment, view.slices());
+        } catch (Unsupported tooComplex) {
+            return view.slices();
         }
     }
 

@@ -51,6 +51,10 @@ class DerivedColumnsTest {
             lower(url)
             url || id
             split_part(url, '?', 1)
+            length(url)
+            char_length(tags)
+            length(split_part(url, '/', 2))
+            split_part(url, '/', 99)
             regexp_replace(url, '[0-9]+', ':id', 'g')
             strpos(url, '?') > 0
             strpos(lower(url), 'a_b') > 0

@@ -22,6 +22,7 @@ class FallbackTest {
             Consumer<String> check = sql -> replica.assertAnswers(Panels.of(sql), KeyRange.ALL, TestReplica.LARGE, now);
 
             check.accept("SELECT upper(language), sum(bytes * 1.5) FROM t WHERE url LIKE '%1%' GROUP BY 1");
+            check.accept("SELECT url, 1, -2.50, 0.5::float8, 'new', true, NULL::int, DATE '2026-01-02' FROM t");
             assertThat(meters.find("minitable.sample.fallbacks").counters()).isEmpty();
 
             check.accept("SELECT bytes * interval '1 second', count(*) FROM t GROUP BY 1");

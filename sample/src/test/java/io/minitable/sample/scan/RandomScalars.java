@@ -159,6 +159,7 @@ final class RandomScalars {
             default ->
                 oneOf(
                         call(oneOf("least", "greatest"), cast(column("small"), SqlType.INTEGER), column("whole")),
+                        call(oneOf("least", "greatest"), cast(column("single"), SqlType.DOUBLE), column("measure")),
                         call(oneOf("round", "trunc"), column("price"), Scalars.integer(oneOf(0, 1, 5))),
                         call(
                                 "width_bucket",
