@@ -97,7 +97,8 @@ class DuckDb:
         self.db.execute("CREATE SCHEMA public; USE public; SET TimeZone = 'UTC'; SET integer_division = true")
         self.tables = []
         for table, (file, columns) in export().items():
-            self.db.execute(f"CREATE TABLE {table} ({', '.join(f'{name} {kind}' for name, kind in columns)})")
+            definitions = [f"{name} {kind.replace('jsonb', 'json')}" for name, kind in columns]
+            self.db.execute(f"CREATE TABLE {table} ({', '.join(definitions)})")
             self.db.execute(f"COPY {table} FROM '{file}' (HEADER false, ALLOW_QUOTED_NULLS false)")
             file.unlink()
             self.tables.append(table)
@@ -119,7 +120,7 @@ class ClickHouse:
     dialect = "clickhouse"
     TYPES = {"VARCHAR": "String", "SMALLINT": "Int16", "INTEGER": "Int32", "BIGINT": "Int64", "FLOAT": "Float32",
              "DOUBLE": "Float64", "BOOLEAN": "Bool", "DATE": "Date32", "TIMESTAMP": "DateTime64(6, 'UTC')",
-             "TIMESTAMP WITH TIME ZONE": "DateTime64(6, 'UTC')", "BLOB": "String"}
+             "TIMESTAMP WITH TIME ZONE": "DateTime64(6, 'UTC')", "BLOB": "String", "JSON": "String"}
 
     def __init__(self, duck: DuckDb):
         self.start()
