@@ -52,3 +52,57 @@ any distinct count, with a wide interval and a notice, and is now scaled like a 
 The existing test for "these values identify the key" was too generous to reuse, since it takes any cast to text, or a hash. That was harmless while it chose only the
 scaling, and would now give a wrong count. So the new test takes only the column itself. For the same reason a lateral side no longer counts as unique because
 of a join condition, whose value it may have copied from the left side.
+
+## A third folder
+
+By now the read path had been tuned on the second folder too. `bench/third-corpus` was written without sight of the SQL of either
+folder, of the query code or of this page. It is a video streaming service: a log of plays with a `jsonb` column, uuid-keyed reviews
+with free text, a dimension of titles, and 40 panels in five styles. Data and panels are synthetic and model-written. From here on it is
+no longer unseen either.
+
+All panels were written before any was timed. A trial on 20,000 rows found one mistake in them: the check compares rows in order, and
+`top_title_series` had ties in its `ORDER BY`. It and three like it got tie-breakers. The peers could not load a `jsonb` column, so
+`bench/panel-costs.py` now gives it to DuckDB as `JSON` and to ClickHouse as `String`.
+
+### Its first run, as it was
+
+Commit 58b6643a, alone on a VM with 8 AMD EPYC cores and 32 GB. It is one run, and each panel's CPU is one measurement.
+
+```sh
+CORPUS=bench/third-corpus SAMPLE_CORES=2 STAGES='costs steady verify' bench/dashboards --rows 4000000
+```
+
+**CPU.** Times are geometric means in milliseconds. The ratio is shards plus gateway over the better peer, on the 38 panels for which a peer had a
+figure. DuckDB had 38 and ClickHouse 35; neither had `toxic_domains` or `experiment_readout`. Peers are not asked a third time, so the last
+row is set against their first figures.
+
+| asked | shards | gateway | DuckDB | ClickHouse | ratio | panels over 1.5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| first | 78 | 20 | 138 | 114 | 1.10 | 15 |
+| with other filters | 59 | 15 | 124 | 130 | 1.06 | 15 |
+| as at first, a minute later | 9.4 | 9.7 | | | 0.22 | 4 |
+
+So a panel costs about what the better peer does, until it is repeated. Other filters gained almost nothing here, unlike on the second folder.
+
+**Load.** 300 analysts and 400 writes a second, for two minutes. A dashboard took 86 ms at the median and 2,064 ms at p99. Panels took
+135, 216 and 1,704 ms at p99 on the 1%, 10% and 100% samples. Only `concurrent_streams` and `viewing_days` ever took over 0.6 s on the 100%
+sample, so they make that tail. The sample servers used 1.18 cores, and the gateways 1.23.
+
+**Answers.** 5,536 were given, and none failed or was stale. 76 were refused as resting on thin groups, as designed: all were
+`viewing_days`, which has a group for each viewer, 44 at 1% and 32 at 10%. PostgreSQL gave one answer of each of the 40 panels again at its
+watermark, from the 100% sample under churn, and none was wrong. Estimates from the smaller samples were not checked.
+
+### Its worst kinds
+
+| panels | kind | ratio: first, other filters | what is known |
+| --- | --- | --- | --- |
+| `concurrent_streams` | A sum of a literal that each branch of a `UNION ALL` supplies | 17, 146 | The only panel that left the scan executor, as "a constant that was not folded". It took 1.3 to 1.5 s on the shards whatever its window, also when repeated. |
+| `viewing_days` | Groups of a group for each viewer, with a distinct count | 19, 14 | 1.1 to 3.2 s in the gateway, also when repeated. It is the kind of `repeat_buyers` above. |
+| `completion_by_genre` | An average of a numeric quotient of a play's column and a title's | 22, 13 | 0.6 and 1.4 s on the shards. Cheap once repeated. |
+| `discovery_sources`, `codec_bitrate` | Paths into `jsonb` values that are nearly all different | 7.3, 6.7; 5.8, 0.9 | Up to 4.4 s on the shards. Cheap once repeated. |
+| `review_length`, `complaints_daily`, `mentions`, `search_cloud` | `length`, `lower`, `LIKE` and `~*` on free text | 1.7 to 4.4 | On the shards. Cheap once repeated. |
+| `top_titles_by_country` | The first three groups of each partition | 2.8, 2.1 | Mostly in the gateway, also when repeated. |
+| `active_viewers`, `period_over_period`, `title_leaderboard` | Distinct counts of viewers or sessions | up to 2.5 | `active_viewers` costs nearly as much when repeated. |
+
+The others over 1.5 were `recent_errors` (2.0, 1.6), and once each `startup_heatmap`, `review_count`, `failure_rate` and
+`startup_percentiles`. The last two had short windows, on which the gateway's 4 to 9 ms are about all that DuckDB needs.
