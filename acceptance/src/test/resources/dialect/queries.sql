@@ -333,3 +333,6 @@ select bytes % 301, 100.0 * count(*) filter (where status >= 400) / count(*) fro
 select bytes % 301, sum(bytes) / nullif(sum(status - 250), 0) from docs group by 1 order by 2, 1 limit 2
 select host, coalesce(sum(bytes), 0), count(distinct lang) from docs group by 1 having count(*) > 2 order by 2 desc, 1 limit 2
 select host, count(distinct bytes) from docs group by 1 order by 2 desc, 1 limit 2
+select * from (select host, rank() over (order by count(*) desc) r from docs group by 1) t where r <= 3 order by 2, 1
+select day, sum(sum(n)) over (order by day), avg(x), min(x) from (select fetched::date as day, 1 n, bytes x from docs union all select day, -1, amount from orders) u group by 1 order by 1
+select count(*) filter (where least(qty / 3.0 * 3, 5) >= qty), count(*) filter (where greatest(price / (qty + 1), 10) > 10) from sales

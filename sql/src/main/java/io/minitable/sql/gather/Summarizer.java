@@ -112,17 +112,20 @@ final class Summarizer implements AutoCloseable {
             }
         }
 
-        /** Each row has its group's summaries, so that a variant has them exactly when it has the group. */
+        /** One row of each hash part has the summaries, so that a variant has them exactly when it has the group. */
         Feed.Chunk result() {
             List<@Nullable Object[]> rows = new ArrayList<>();
             for (Group group : groups.values()) {
-                for (var sent : group.rows) {
-                    @Nullable Object[] row = Arrays.copyOf(sent, types.size());
+                long filledParts = 0;
+for (var sent : group.rows) { @Nullable Object[] row = Arrays.copyOf(sent, types.size());
+long part = hashPartOf(sent);
+boolean isFirst = (filledParts & (1L << part)) == 0;
+filledParts |= 1L << part;
                     for (int summary = 0, column = plainColumns;
                             summary < wanted.summaries().size();
                             summary++) {
                         for (Scope scope : group.scopes) {
-                            row[column++] = scope.values[summary];
+                            row[column++] = isFirst && scope.subset.includes(part) ? scope.values[summary] : null;
                         }
                     }
                     rows.add(row);

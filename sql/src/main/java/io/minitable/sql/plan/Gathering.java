@@ -62,7 +62,7 @@ public sealed interface Gathering {
 
     /**
      * The fragment's last aggregates are states of counted values, which the gateway merges in Java. In the read's rows
-     * the summaries take their place. Each of a group's rows has them all.
+     * the summaries take their place. They are NULL in all but some of a group's rows.
      *
      * @param subsets each summary has a column for each of these. If there are several, the last output is the hash part
      */

@@ -124,6 +124,8 @@ class SplitQueriesTest extends OnCrawlTables {
                 SELECT host, count(*), max(url) FROM docs # GROUP BY 1 HAVING count(*) >= 40
                 SELECT bytes % 90, ok, sum(score - 20) FROM docs # GROUP BY 1, 2 HAVING sum(score - 20) > 400
                 SELECT count(*) FROM (SELECT DISTINCT host FROM docs # LIMIT 7) t
+                SELECT k, grouping(k), sum(n), avg(x), count(*), stddev(n), bool_or(n > 0) FROM (SELECT lang k, 1 n, score x FROM docs # UNION ALL SELECT host, -1, cost FROM docs # WHERE ok UNION ALL SELECT NULL, hits, NULL FROM events #) u WHERE n <> 3 GROUP BY ROLLUP (k)
+                SELECT count(*), max(x) FROM (SELECT bytes x FROM docs # WHERE bytes < 0 UNION ALL SELECT rank FROM ranks # WHERE rank < 0) u
                 SELECT * FROM (SELECT bytes % 900, rank() OVER (ORDER BY count(*) DESC) place FROM docs # GROUP BY 1) t WHERE place <= 4
                 SELECT * FROM (SELECT bytes, row_number() OVER (ORDER BY avg(cost), bytes) place FROM docs # GROUP BY 1 HAVING count(*) > 2) t WHERE place = 3
                 SELECT bytes + i * 10000, count(DISTINCT host), sum(cost) FROM docs #, generate_series(1, 12) i GROUP BY 1
@@ -170,6 +172,7 @@ class SplitQueriesTest extends OnCrawlTables {
             SELECT DISTINCT ON (lang) lang, url FROM docs ORDER BY 1, bytes    | 3 | 18
             SELECT url, count(*) FROM docs GROUP BY 1 ORDER BY 1 LIMIT 4       | 3 | 12
             SELECT count(part) FROM docs, unnest(string_to_array(url, '/')) part | 3 | 3
+            SELECT sum(x) FROM (SELECT bytes x FROM docs UNION ALL SELECT -1 FROM docs WHERE ok) u | 3 | 6
             SELECT * FROM (SELECT host, rank() OVER (ORDER BY count(*) DESC) r FROM docs GROUP BY 1) t WHERE r = 1 | 1 | 10
             SELECT bytes, sum(bytes) FROM docs WHERE bytes > 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1 | 2 | 1000
             """)
