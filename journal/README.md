@@ -78,6 +78,7 @@ specification that it was built to. None of them is in this repository.
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
 - [Admitting queries, and sharing the cores](admission.md)
 - [What a panel costs the gateway](gateway-cost.md)
+- [Panels with very many groups or values](many-groups.md)
 - [No statement stops a server](no-statement-stops-a-server.md)
 
 **Running it**

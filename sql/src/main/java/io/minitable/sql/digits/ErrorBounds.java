@@ -64,9 +64,10 @@ record ErrorBounds(RecipeSource source) {
 
     private boolean keepsRelativeError(Scalar value) {
         if (value instanceof Call call && Set.of("least", "greatest").contains(call.name())) {
-return call.arguments().stream().allMatch(this::keepsRelativeError);
-}
-return Numbers.isExact(value.type()) || source.operand(value).filter(ErrorBounds::isHarmless).isPresent();
+            return call.arguments().stream().allMatch(this::keepsRelativeError);
+        }
+        return Numbers.isExact(value.type())
+                || source.operand(value).filter(ErrorBounds::isHarmless).isPresent();
     }
 
     private static boolean isHarmless(Scalar recipe) {

@@ -117,10 +117,11 @@ final class Summarizer implements AutoCloseable {
             List<@Nullable Object[]> rows = new ArrayList<>();
             for (Group group : groups.values()) {
                 long filledParts = 0;
-for (var sent : group.rows) { @Nullable Object[] row = Arrays.copyOf(sent, types.size());
-long part = hashPartOf(sent);
-boolean isFirst = (filledParts & (1L << part)) == 0;
-filledParts |= 1L << part;
+                for (var sent : group.rows) {
+                    @Nullable Object[] row = Arrays.copyOf(sent, types.size());
+                    long part = hashPartOf(sent);
+                    boolean isFirst = (filledParts & (1L << part)) == 0;
+                    filledParts |= 1L << part;
                     for (int summary = 0, column = plainColumns;
                             summary < wanted.summaries().size();
                             summary++) {

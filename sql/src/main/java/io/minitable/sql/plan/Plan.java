@@ -15,8 +15,9 @@ public record Plan(List<Read> reads, Relation finalQuery) {
     /** Plans a query whose filters were pushed down and whose estimates were rewritten. */
     public static Plan of(Relation query, Variables variables, Function<Scan, Origin> origins) {
         var reads = new Reads(variables, origins);
-        Relation separate = Trees.rewrite(query, operator -> new SeparateAggregates(reads).apply(new AggregateEachBranch(reads).apply(operator)));
-Relation split = new SplitAtTables(reads).apply(separate);
+        Relation separate = Trees.rewrite(
+                query, operator -> new SeparateAggregates(reads).apply(new AggregateEachBranch(reads).apply(operator)));
+        Relation split = new SplitAtTables(reads).apply(separate);
         Relation finalQuery = MergeProjections.apply(Trees.replaceAll(
                 split,
                 scalar -> scalar instanceof Aggregate aggregate ? SampleAggregates.overRows(aggregate) : scalar));
