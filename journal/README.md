@@ -47,6 +47,7 @@ specification that it was built to. None of them is in this repository.
 - [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
 - [The tail of a write: hot keys, backfills and restarts](write-tail.md)
 - [Reads off the loop, and compaction debt](reads-off-the-loop.md)
+- [The store at 50 GB, balance by disk, and repair](full-servers.md)
 
 **The sample store**
 
