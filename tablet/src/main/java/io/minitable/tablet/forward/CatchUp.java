@@ -1,5 +1,7 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.core.HashBand;
+import java.util.ArrayList;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.Gap;
@@ -26,7 +28,17 @@ final class CatchUp {
     private final ForwardContext.Traffic traffic;
     private boolean running;
 
-    private record Step(Feed feed, Feed.Source source, long from) {}
+    /** The bands of one tablet and shard that are equally far behind, which share one pass over its log. */
+    private record Step(List<Feed> feeds, Feed.Source source, long from) {
+        boolean isSharedBy(Feed feed, long itsFrom) {
+            Feed.Id first = feeds.getFirst().id();
+            return itsFrom == from && feed.id().tabletId() == first.tabletId() && feed.id().shardId() == first.shardId();
+        }
+
+        HashBand hashes() {
+            return HashBand.upTo(feeds.stream().map(feed -> feed.hashes().last()).max(Long::compareUnsigned).orElseThrow());
+        }
+    }
 
     CatchUp(ForwardContext context, Peer peer, Throttle throttle) {
         this.context = context;
@@ -45,14 +57,14 @@ final class CatchUp {
         Lineage lineage = step.source.tablet().lineage();
         ClockEra era = step.source.tablet().era();
         context.reader()
-                .call(() -> read(view, lineage, era, step.feed, step.source.keys(), step.from))
+                .call(() -> read(view, lineage, era, step))
                 .thenCompose(this::send)
                 .whenComplete((_, failure) -> context.environment().loop().execute(() -> {
                     running = false;
                     if (failure != null) {
                         LOG.debug("A catch-up of {} failed", peer.address(), failure);
                         traffic.failures().increment();
-                        step.feed.forget();
+                        step.feeds.forEach(Feed::forget);
                     }
                     advance();
                 }));
@@ -65,23 +77,37 @@ final class CatchUp {
             if (source != null) {
                 long from = feed.catchUpFrom(source).orElse(Long.MAX_VALUE);
                 if (from < (furthest == null ? Long.MAX_VALUE : furthest.from)) {
-                    furthest = new Step(feed, source, from);
+                    furthest = new Step(new ArrayList<>(List.of(feed)), source, from);
+                } else if (furthest != null && furthest.isSharedBy(feed, from)) {
+                    furthest.feeds.add(feed);
                 }
             }
         }
         return furthest;
     }
 
-    private DeliveryDraft read(TabletView view, Lineage lineage, ClockEra era, Feed feed, KeyRange keys, long from) {
+    private DeliveryDraft read(TabletView view, Lineage lineage, ClockEra era, Step step) {
         try (view) {
-            Changes changes = view.changes(keys, feed.hashes(), from, context.messageBytes());
-            if (changes.to() == from && from < view.at()) {
-                feed.cannotSend(from + 1);
-            }
+            KeyRange keys = step.source.keys();
+            Changes all = view.changes(keys, step.hashes(), step.from, context.messageBytes());
             DeliveryDraft draft = new DeliveryDraft();
+            if (all.to() > step.from) {
+                step.feeds.forEach(feed -> draft.add(feed, keys, within(all, feed.hashes()), lineage, era));
+                return draft;
+            }
+            // A timestamp that is too large for the bands together may still fit for one.
+            Feed feed = step.feeds.getFirst();
+            Changes changes = view.changes(keys, feed.hashes(), step.from, context.messageBytes());
+            if (changes.to() == step.from && step.from < view.at()) {
+                feed.cannotSend(step.from + 1);
+            }
             draft.add(feed, keys, changes, lineage, era);
             return draft;
         }
+    }
+
+    private static Changes within(Changes all, HashBand hashes) {
+        return new Changes(all.from(), all.to(), all.changes().stream().filter(change -> hashes.contains(change.hash())).toList());
     }
 
     private CompletableFuture<Void> send(DeliveryDraft draft) {
