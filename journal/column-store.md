@@ -73,6 +73,6 @@ have a low priority, so the load counts heavily, and the steps cannot be told ap
 
 In the third step, checkpoints took 11.5 of the 38 s, syncing uncompressed chunks that were about to be merged away. The first version
 took 170,000 of the corpus's documents a second on quiet machines of 8 cores. The loop parses and checks each chunk, at 1.8 µs a row
-here, so it is the next limit. Copying the twin's files would avoid that, and was not built.
+here, so it is the next limit. Copying the twin's files avoids that, and [came later](refilling.md).
 
 The shard took 138 bytes a row on disk, and the whole server 17 MB of live heap.

@@ -1,7 +1,6 @@
 package io.minitable.tablet.forward;
 
 import io.minitable.core.HashBand;
-import java.util.ArrayList;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.Gap;
@@ -11,6 +10,7 @@ import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.TabletView;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +32,16 @@ final class CatchUp {
     private record Step(List<Feed> feeds, Feed.Source source, long from) {
         boolean isSharedBy(Feed feed, long itsFrom) {
             Feed.Id first = feeds.getFirst().id();
-            return itsFrom == from && feed.id().tabletId() == first.tabletId() && feed.id().shardId() == first.shardId();
+            return itsFrom == from
+                    && feed.id().tabletId() == first.tabletId()
+                    && feed.id().shardId() == first.shardId();
         }
 
         HashBand hashes() {
-            return HashBand.upTo(feeds.stream().map(feed -> feed.hashes().last()).max(Long::compareUnsigned).orElseThrow());
+            return HashBand.upTo(feeds.stream()
+                    .map(feed -> feed.hashes().last())
+                    .max(Long::compareUnsigned)
+                    .orElseThrow());
         }
     }
 
@@ -107,7 +112,12 @@ final class CatchUp {
     }
 
     private static Changes within(Changes all, HashBand hashes) {
-        return new Changes(all.from(), all.to(), all.changes().stream().filter(change -> hashes.contains(change.hash())).toList());
+        return new Changes(
+                all.from(),
+                all.to(),
+                all.changes().stream()
+                        .filter(change -> hashes.contains(change.hash()))
+                        .toList());
     }
 
     private CompletableFuture<Void> send(DeliveryDraft draft) {
