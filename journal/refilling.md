@@ -66,12 +66,13 @@ The collector still stops the sample server for an eighth of the time, at the lo
 
 ## Catching up
 
-Both replicas were paused for 30 s of 20,000 mutations a second. Each figure is one run, and the last also has the new replication core under it.
+Both replicas were paused for 30 s of 20,000 mutations a second. Each figure is one run.
 
 | step | seconds until an answer is under 500 ms old |
 | --- | --- |
 | before | 10.9 |
 | segments carry no old values, which the column store never read; a backlog is applied on several threads, and merged afterwards | 8.4 |
+| the same, on the new replication core | 7.6 |
 | a tablet's bands share one pass over its change log | 6.1 |
 
 The target of 2 s is far. In the second run the machine had no idle time, and the compilers of five JVMs were the busiest threads. For the first three seconds under 60,000 changes
@@ -80,6 +81,6 @@ after it, because of a stall of 250 ms every four or five seconds that is there 
 
 ## Restarting
 
-After a kill of both replicas, the processes listened in 2.7 to 4.0 s, and gave a fresh answer 3.5, 4.0 and 3.7 s after that (4.7 s under analysts). The target is 3 s, and nothing was changed for it.
+After a kill of both replicas, the processes listened in 2.5 to 4.0 s, and gave a fresh answer 3.5, 4.0, 3.7 and 3.0 s after that (4.7 s under analysts). The target is 3 s, and nothing was changed for it.
 About 3 s pass before the store is open and whole. No block is scanned. Opening it alone, in a new JVM on a busy machine, took 1.9 s: half to put the dictionaries' 2 MB back into their hash tables with
 cold code, and a third to read the manifest, which loads the classes of the protocol and Zstandard. Saving the tables, or building one only when a look-up first needs it, should come next.
