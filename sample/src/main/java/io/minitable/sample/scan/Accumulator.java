@@ -27,6 +27,11 @@ interface Accumulator {
     /** The results of {@code count} groups, leaving out those in the bitmap {@code nulls}. */
     BlockColumn column(int from, int count, long[] nulls);
 
+    /** The memory that making such a column takes, if that is more than a few bytes for each group. */
+    default long columnBytes(int from, int count, long[] nulls) {
+        return 0;
+    }
+
     /** Drops what only a running query needs. */
     default void trim() {}
 

@@ -286,10 +286,10 @@ final class Groups {
     }
 
     /** The groups as rows, whose variables are the fragment's results. A column that has been made stays as it is. */
-    List<Frame> frames() {
+    List<Frame> frames(MemoryBudget.Account memory) {
         List<Frame> frames = new ArrayList<>();
         for (int from = 0; from < table.size(); from += Block.MAX_ROWS) {
-            var source = new Range(from, Math.min(Block.MAX_ROWS, table.size() - from));
+            var source = new Range(from, Math.min(Block.MAX_ROWS, table.size() - from), memory);
             long[] rows = keys.isEmpty()
                     ? Bitmaps.all(1)
                     : nonZero(lanes.getFirst().rows.less(null, from, source.count));
@@ -301,8 +301,10 @@ final class Groups {
     private final class Range implements Source {
         private final int from;
         private final int count;
+        private final MemoryBudget.Account memory;
 
-        Range(int from, int count) {
+        Range(int from, int count, MemoryBudget.Account memory) {
+            this.memory = memory;
             this.from = from;
             this.count = count;
         }
@@ -329,6 +331,7 @@ final class Groups {
             long[] nulls = Bitmaps.all(count);
             long[] present = nonZero(counts);
             Arrays.setAll(nulls, word -> nulls[word] & ~(rows[word] & present[word]));
+            memory.add(result.state.columnBytes(from, count, nulls));
             return Computed.of(result.state.column(from, count, nulls));
         }
 

@@ -178,7 +178,7 @@ public final class ScanExecutor {
             try {
                 Scan.Worker<Sink> worker =
                         scan.worker(compiler, fragment.having(), List.of(), first == null ? all : first);
-                groups.frames().forEach(worker::run);
+                groups.frames(account).forEach(worker::run);
                 List<Frame> frames = first == null ? List.copyOf(all.frames) : first.winners();
                 return new Results(fragment.results(), scan.write(frames, fragment.results(), false), reused);
             } finally {

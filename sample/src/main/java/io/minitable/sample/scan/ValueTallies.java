@@ -1,5 +1,6 @@
 package io.minitable.sample.scan;
 
+import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sql.fragment.ValueCounts;
 import java.util.Arrays;
@@ -50,6 +51,15 @@ final class ValueTallies implements Accumulator {
     private record Run(long first, int[] counts, int values) {
         static final Run NONE = new Run(0, new int[0], 0);
         private static final int[] ZEROS = new int[1024];
+
+        /** How many of the counts are not 0. */
+        int size() {
+            int size = 0;
+            for (int count : counts) {
+                size += -count >>> 31;
+            }
+            return size;
+        }
 
         long last() {
             return first + counts.length - 1;
@@ -299,14 +309,24 @@ final class ValueTallies implements Accumulator {
         return ResultColumns.strings(from, count, nulls, group -> encode(group, hashed, widener));
     }
 
+    /** An entry is copied twice on its way into a column. */
+    @Override
+    public long columnBytes(int from, int count, long[] nulls) {
+        int[] starts = sorted().starts;
+        long entries = 0;
+        for (int group = from; group < from + count; group++) {
+            entries += Bitmaps.get(nulls, group - from)
+                    ? 0
+                    : starts[group + 1] - starts[group] + runOf(group).size();
+        }
+        return 3 * entries * (wideners == null ? Long.BYTES + 1 : 2 * Long.BYTES + 1);
+    }
+
     private byte[] encode(int group, ByGroup hashed, @Nullable Widener widener) {
         Run run = runOf(group);
         int start = hashed.starts[group];
         int size = hashed.starts[group + 1] - start;
-        int most = size + 1;
-        for (int count : run.counts) {
-            most += -count >>> 31;
-        }
+        int most = size + run.size() + 1;
         long[] values = new long[most];
         long[] counts = new long[most];
         for (int i = 0; i < size; i++) {

@@ -263,6 +263,16 @@ class ScanExecutorTest {
     }
 
     @Test
+    void valuesThatAreCountedInLittleMemoryNeedMoreToBeSent() {
+        putMany(4, 50_000);
+        var roomy = new ScanExecutor(pool, 1 << 30, 0);
+        try (ScanExecutor.Query query = open(roomy)) {
+            query.run(total(Function.VALUE_COUNTS, ID));
+            assertThat(roomy.workBytes()).isGreaterThan(200_000L * 9 * 4);
+        }
+    }
+
+    @Test
     void tooManyGroupsFailAloneAndGiveTheirMemoryBack() {
         putMany(4, 50_000);
         assertFails(countsBy(N), "53200");
