@@ -23,7 +23,7 @@ The tables were at rest for the first two rows, and had been churned before the 
 
 | change | panel | before | after |
 | --- | --- | --: | --: |
-| Evict kept groups by CPU spared for each byte | `indexed_big_number`, `cms_bar`, repeated | 86, 530 | under 10 |
+| Evict kept groups by CPU spared for each byte | `cms_bar`, repeated | 530 | 5 |
 | Wide numerics stored as integers | `trial_balance`, first and with other filters | 929, 2,191 | 96, 236 |
 | `split_part` in place | `tld_treemap`, first | 5,545 | 2,772 |
 | `strpos(…) > 0` reaches the search in place | `url_parameter_share`, first | 12,226 | 3,584 |
@@ -36,7 +36,7 @@ Not timed by themselves: 128-bit sums, the sorted index of times, sorted `IN` li
 lost an extreme, admission by rows to scan, and `length` in place.
 
 With 300 analysts and churn on the same machine, the sample server's CPU fell from 216 to 166 s in the first minute and from 96 to 77 s in the second, between
-the second row above and the end. The second minute's dashboard p99 fell from 1.8 to 1.1 s. The first minute's stayed near 35 s: the gateways, tablet servers and load
+73e3e679 and a0dfd609. The second minute's dashboard p99 fell from 1.8 to 1.1 s. The first minute's stayed near 35 s: the gateways, tablet servers and load
 filled the same 8 cores, so that figure says little about a server of its own.
 
 ## Wrong guesses
