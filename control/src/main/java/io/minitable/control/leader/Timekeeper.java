@@ -16,6 +16,10 @@ import org.slf4j.LoggerFactory;
 final class Timekeeper {
     private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
     private static final long MAX_MICROS_BEHIND_DATE = 1_000_000;
+
+    /** Room for the writes that a tablet takes until it has heard of a leap. */
+    private static final long LEAP_MARGIN_MICROS = 500_000;
+
     private static final Duration BETWEEN_ASKING_DATES = Duration.ofSeconds(1);
 
     private final Term term;
@@ -77,11 +81,14 @@ final class Timekeeper {
         return date - nowMicros() > MAX_MICROS_BEHIND_DATE;
     }
 
-    /** Spares watermarks the wait for a timestamp that a tablet gave out too early. */
+    /**
+     * Spares watermarks the wait for a timestamp that a tablet gave out too early. One that this clock has reached needs no
+     * leap: its server has only had the last leap from its peers' floors first, and each new one would do the same.
+     */
     void leapOver(long timestamp) {
-        if (timestamp >= timeline().unbrokenSinceMicros() && !leaping) {
+        if (timestamp > nowMicros() && !leaping) {
             LOG.warn("A tablet has timestamps that the clock had not reached, so the clock leaps over them");
-            commit(timeline.leapOver(timestamp, term.nowNanos()));
+            commit(timeline().leapOver(timestamp + LEAP_MARGIN_MICROS, term.nowNanos()));
         }
     }
 

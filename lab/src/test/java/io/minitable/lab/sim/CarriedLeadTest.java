@@ -8,10 +8,13 @@ import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,22 @@ class CarriedLeadTest {
         readWatermarksFor(leadMillis / 2);
         cutOff(onTime, NodeRole.SAMPLE);
         readWatermarksFor(leadMillis + 2_000);
+    }
+
+    @Test
+    void aServerThatHearsOfALeapFromItsPeersFirstAsksForNoOther() {
+        scene.network.hold(packet -> packet.isAnswer()
+                && packet.to().equals(onTime.name())
+                && packet.method().equals(ControlMethods.HEARTBEAT));
+        carryLead(1_000);
+        Set<Long> eras = new HashSet<>();
+        for (int step = 0; step < 60; step++) {
+            eras.add(ahead.agent().clock().bounds().era());
+            scene.world.runFor(Duration.ofMillis(100));
+        }
+        scene.stopHolding();
+
+        assertThat(eras).hasSize(2);
     }
 
     @Test

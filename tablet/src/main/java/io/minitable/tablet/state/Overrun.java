@@ -18,9 +18,6 @@ import java.time.Duration;
  * keeps ages right. The waits, refusals and leaps here only keep watermarks moving.
  */
 public final class Overrun {
-    /** Room for the writes that a tablet takes until the clock has leapt. */
-    private static final long MARGIN_MICROS = 500_000;
-
     /** The requests of one entry take a microsecond each, which is less than it takes to commit them. */
     private static final long COUNTING_MICROS = 1_000;
 
@@ -82,10 +79,10 @@ public final class Overrun {
         }
     }
 
-    /** The time to which the clock should leap so that watermarks need not wait for it to reach the tablet's, or 0. */
+    /** The time that the clock should leap over so that watermarks need not wait for it to reach the tablet's, or 0. */
     public static long leapTo(Tablet tablet, ClusterClock clock) {
         long upper = clock.upperBoundMicros();
-        return upper != 0 && tablet.last() - SMALL_LEAD_MICROS > upper ? tablet.last() + MARGIN_MICROS : 0;
+        return upper != 0 && tablet.last() - SMALL_LEAD_MICROS > upper ? tablet.last() : 0;
     }
 
     /**
