@@ -34,11 +34,21 @@ Rows are copied, so only a right tablet of up to 64 MB merges by itself.
 | Writes wait while the merge entry is in flight | The leader sends the rows that a write depends on, and would read the new keys too early. |
 | Counting live rows | RocksDB's estimate includes tombstones. An emptied tablet never looked small, and a merged one would have split again on garbage. |
 
+## Measured
+
+All on a shared 32-core machine at a load average of 30 to 180, so the times are upper bounds.
+
+| run | result |
+| --- | --- |
+| The expiring table above, 30 s after its last delete | 83 tablets with merges alone, where that delete was still refused. 10 with the guard's exemption too. |
+| The slowest update of a key while its tablet merges, nine times each | 48 to 149 ms with 10 rows, and 168 to 388 ms with 2.5 MB. |
+| `workload` at 3,000 writes a second for 100 s, with 13 merges in 66 steps, 9 splits and 2 kills | `check` passed. A merge took 1 to 16 s. |
+
 ## A wrong guess
 
 *One new branch, begun at the later half's time, joins two lineages.* It also stretches the earlier half's last branch up to that time. In seed
 12101251 at 74ffd786, restored servers merged before the left tablet had committed anything, and so it seemed to have lived through the writes that it had lost.
-No witness spoke. That was the only failure in 5,600 seeds. Each half's way now first ends at its own time, with an empty branch.
+No witness spoke. That was the only failure in the first 5,600 seeds. Each half's way now first ends at its own time, with an empty branch.
 
 ## What the next 18,000 seeds found
 
