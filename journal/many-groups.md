@@ -64,10 +64,19 @@ two disagree. It was not timed by itself. Such a side still changes with each wa
 Twins in Java for `to_char` and `generate_series` would have covered two functions, and could drift. The gateway instead remembers DuckDB's value for
 each function and arguments, and runs again after fetching those that it lacked. `discoveries_seven_day_average` fell from 41 ms of CPU to 10.
 
+## From a third set of unseen panels
+
+An aggregate above a `UNION ALL` fetched every row, and is now split for each branch. `least` of a quotient had no error bound, so each comparison
+worked its recipe out. Neither was timed. A distinct count for each of very many groups, aggregated again, is still dear: it is merged for all seven
+subsets, before any probe has asked for them. The first groups of each partition have no rounds.
+
 ## Not done
 
 - **A repeated panel at 1 ms.** The profile of 300 panels a second on a 1% sample is flat: binding 9% (a JDBC statement is bound twice),
   estimates 13%, planning 10%, the final step 20%. A plan kept across literals could save about a third, and needs a guard wherever a literal decides something.
+  Without its compilers the gateway took about 2.5 ms a panel before all this, and 2.7 ms after, in one run each with the JVM still compiling. So nothing was gained.
+- **The first minute.** A new gateway took about 8 ms a panel, and its compilers were busy for over a minute. At 300 panels a second from the start, on
+  cores shared with the whole cluster, a backlog of 18 s built up. Nothing warms it.
 - **Sharing identical panels in flight.** A read may not get an older watermark than one that has returned, so it could only join a panel that
   is still waiting. Most panels have their own window, and by estimate the heaviest windowless one comes 1.5 times a second among 3,000 analysts.
 - **Fewer bytes for distinct counts.** Shards send 17 bytes for each text in each group, every time. Sending what changed needs state on both sides.
