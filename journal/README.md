@@ -68,6 +68,7 @@ specification that it was built to. None of them is in this repository.
 
 - [Which parser](sql-parser.md)
 - [Views, ALTER TABLE and nested types](schema-changes.md)
+- [Seeing queries, and letting tools see the catalog](query-sight.md)
 - [The PostgreSQL protocol and catalogs](sql-protocol.md)
 - [PostgreSQL's answers from DuckDB](postgres-answers-from-duckdb.md)
 - [Exact SQL and import: right, or refused](right-or-refused.md)

@@ -56,3 +56,20 @@ Of the seeds from 9,000,000, four failed.
 
 At 2cfde16a, 2 of 20,000 more seeds failed, both disasters, and neither was traced: 9201235 understated an age, and in 9227755 a read
 showed a row that no history explains, as in 9081123.
+
+## While the write path was rebuilt
+
+| build | seeds | failed |
+| --- | --- | --- |
+| db11d239, with the faults above mended | 45,000 | 2 |
+| ee7e74ed, with merges, relays and the own Raft core | 18,000 | 7 |
+| d8ac81d6 | 4,000 | 0 |
+
+The first build's were a restored majority that committed a second history for 0.3 s and was then overwritten with no report, and a server that stayed unhealthy.
+Of the seven, three were a merge that hid a rollback of its left half, one a force that left keys with no tablet, one a clock that leapt 157 times, and one the judge,
+which excused a forced tablet's keys as they were before a merge.
+
+The seventh, 12081878, needed no disaster. A full disk refused a write, the tablet split, and the client's next write to the key went under a new id. Ten seconds
+later the network repeated the refused request, and it was applied. The rule that a request names those given up had covered only writes in doubt; it now covers every failed one.
+
+Each change had passed 2,000 to 5,000 seeds by itself. At one failure in 2,500, that is not enough to see a fault.
