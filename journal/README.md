@@ -61,6 +61,7 @@ specification that it was built to. None of them is in this repository.
 - [Kept groups as a cache](reuse.md)
 - [A query's memory, and the codes of distinct strings](query-memory.md)
 - [The shard's side of the tail](shard-tail.md)
+- [Filling and refilling a sample replica](refilling.md)
 - [DuckDB through its JDBC driver](duckdb-driver.md)
 - [A wrong count when memory ran out](memory-shortage.md)
 

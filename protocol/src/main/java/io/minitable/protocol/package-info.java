@@ -13,9 +13,10 @@
  *
  * <p>Off that path, {@code control} is what nodes ask of the controllers, {@code tablet_admin} and {@code shard} are the
  * upkeep of tablets and sample shards, and {@code control_state} is what the controllers store. {@code common} and
- * {@code catalog} hold shared values.
+ * {@code catalog} hold shared values. Each of the other files serves one feature, which its first comment names.
  *
- * <p>The messages of {@code replication}, {@code tablet_state}, {@code control_state} and {@code keeper}, and those that
- * they contain, reach the disk, so their field numbers belong to the data folder's format.
+ * <p>The messages of {@code replication}, {@code tablet_state}, {@code control_state}, {@code keeper} and
+ * {@code sample_store}, and those that they contain, reach the disk, so their field numbers belong to the data folder's
+ * format. Those that {@code backup} stores belong to the format of backups.
  */
 package io.minitable.protocol;

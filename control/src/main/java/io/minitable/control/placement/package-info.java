@@ -1,5 +1,5 @@
 /**
- * Decides where tablets live, which replica leads and when a tablet splits.
+ * Decides where tablets live, which replica leads, and when tablets split or merge.
  *
  * <p>These are plain classes: a {@link io.minitable.control.placement.Layout} goes in and decisions
  * come out. They do no I/O, and the same input gives the same output.

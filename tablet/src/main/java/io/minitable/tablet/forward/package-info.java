@@ -2,7 +2,8 @@
  * Ships the sampled rows of the tablets that this node leads to the sample replicas.
  *
  * <p>A <i>feed</i> is one band of one tablet on its way to one replica. Each tick, every feed sends a live segment, and
- * the replica answers with its gaps. A gap is closed from the cheapest place that has the history: the next live segment
+ * the replica answers with its gaps. The feeds of idle tablets share one pair of times instead.
+ * A gap is closed from the cheapest place that has the history: the next live segment
  * starts earlier, a catch-up reads the stored change log, or a snapshot reads the rows.
  *
  * <p>Every message is read from applied history and carries its lineage, and no segment starts before its log is complete. Nothing else here
