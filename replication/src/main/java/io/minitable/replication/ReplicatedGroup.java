@@ -50,11 +50,8 @@ public interface ReplicatedGroup<R> {
      */
     CompletableFuture<Void> readBarrier();
 
-    /**
-     * A time that the {@link ReplicationHost#floor} of this leader and of every later one has reached, or 0 unless it
-     * {@link #isLeader}. It rises with the floors of most voters, and needs no entry.
-     */
-    long closedTime();
+    /** Empty unless this replica {@link #isLeader}. Its time rises with the floors of most voters, and needs no entry. */
+    Optional<Closing> closing();
 
     /** Asks the leader to hand over to another voter. It gives up after a second; watch the leader. */
     void transferLeadership(NodeRef target);

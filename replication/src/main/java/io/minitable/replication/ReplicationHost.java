@@ -74,14 +74,14 @@ public interface ReplicationHost<R> {
 
     /**
      * The highest time that this node has raised its floor to, or has heard of. A state machine that gives each new
-     * command a time above the floor never gives one at or below a {@link ReplicatedGroup#closedTime}.
+     * command a time above the floor never gives one at or below a {@link Closing#time}.
      */
     long floor();
 
     /** Stores a higher floor and tells the peers, at the cost of one sync and one message each for all groups. */
     void raiseFloor(long time);
 
-    /** The listener runs whenever a {@link ReplicatedGroup#closedTime} may have risen. It must be quick. */
+    /** The listener runs whenever a {@link Closing#time} may have risen. It must be quick. */
     void onClosing(Runnable listener);
 
     /** The mean time of the log's syncs since the last call, with any that is under way. */

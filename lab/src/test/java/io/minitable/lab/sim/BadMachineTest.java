@@ -41,7 +41,11 @@ class BadMachineTest {
     void aSlowDiskHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
         bad.process().setMaxWorkTime(Duration.ofMillis(400));
         // The followers close an idle tablet's time, so only a write waits for the leader's disk.
-        cluster.catalog().tables().forEach(workload::putEveryKey);
+        for (long millis = 0; millis < 4_000; millis += 250) {
+            world.schedule(
+                    Duration.ofMillis(millis).toNanos(),
+                    () -> cluster.catalog().tables().forEach(workload::putEveryKey));
+        }
 
         assertHarmEnds();
     }

@@ -7,8 +7,10 @@ import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One term as the leader. */
@@ -27,6 +29,7 @@ public final class Leader implements Role {
     private int voterCount;
     private long committedMembersIndex;
     private @Nullable Progress successor;
+    private @Nullable Quorum quorum;
     private long transferTick;
     private boolean takeOverDue;
     private boolean asking;
@@ -60,6 +63,7 @@ public final class Leader implements Role {
                 "these cannot be the members now: %s",
                 members);
         append(GroupEntry.newBuilder().setMembers(members.toBuilder().setIndex(log.lastIndex() + 1)));
+        contacts.endGeneration();
         followMembers();
     }
 
@@ -80,9 +84,18 @@ public final class Leader implements Role {
         return log.commitIndex() < firstIndex ? 0 : majority(Long.MAX_VALUE, Progress::echo);
     }
 
-    /** A time that the floor of every later leader has reached, or 0. */
-    public long closedTime(long ownSyncedFloor) {
-        return log.commitIndex() < firstIndex ? 0 : majority(ownSyncedFloor, Progress::syncedFloor);
+    /** It closes time only once an entry of this term is committed. */
+    public Quorum quorum() {
+        if (quorum == null || quorum.isOver()) {
+            List<Session> sessions = Arrays.stream(followers)
+                    .filter(follower -> follower.voter)
+                    .flatMap(follower -> Stream.ofNullable(follower.session))
+                    .filter(session -> !session.ended)
+                    .sorted(Comparator.comparingLong(session -> session.node().getId()))
+                    .toList();
+            quorum = new Quorum(contacts, contacts.generation(), sessions, voterCount);
+        }
+        return quorum;
     }
 
     /** The node that leadership is being handed to. Meanwhile nothing may be appended. */
@@ -164,7 +177,8 @@ public final class Leader implements Role {
         if (follower == null || ack.index() > log.lastIndex()) {
             return;
         }
-        if (follower.session == null || !from.ended) {
+        if (follower.session == null || (!from.ended && !from.equals(follower.session))) {
+            quorum = null;
             follower.session = from;
         }
         follower.answeredTick = ticker.now();
@@ -293,9 +307,6 @@ public final class Leader implements Role {
 
     private void followMembers() {
         GroupMembers members = log.effectiveMembers();
-        if (Arrays.stream(followers).anyMatch(follower -> !Members.isMember(members, follower.node.getId()))) {
-            contacts.endGeneration();
-        }
         followers = Members.others(List.of(members), contacts.selfId).values().stream()
                 .map(node -> {
                     Progress known = find(node.getId());

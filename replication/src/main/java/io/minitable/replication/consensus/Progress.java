@@ -59,10 +59,6 @@ final class Progress {
         return session == null ? 0 : session.echo;
     }
 
-    long syncedFloor() {
-        return session == null ? 0 : session.syncedFloor;
-    }
-
     boolean takesEntries() {
         return probing ? !unanswered : matchedIndex >= windowIndex;
     }

@@ -3,7 +3,7 @@
  * group says what it has to send.
  *
  * <p>Nodes put a <em>beat</em> on every batch of messages. It names the node's <em>generation</em>, which changes whenever
- * one of its replicas stops leading, drops a follower or stops following. So a beat repeats the last append and the last
+ * one of its replicas stops leading, changes the members or stops following. So a beat repeats the last append and the last
  * acknowledgement of its generation, for all groups at once, and a group with nothing to do sends nothing.
  *
  * <ul>

@@ -106,7 +106,7 @@ public final class Host<R> implements ReplicationHost<R> {
                 this::rewind,
                 () -> count(Event.FENCED));
         this.inbox = new Inbox(surroundings, peers, this);
-        this.ticks = new Ticks(surroundings, replicas.values());
+        this.ticks = new Ticks(surroundings, replicas);
         recovery.shared().onSynced(() -> {
             peers.announceFloor();
             closingListener.run();
@@ -485,10 +485,11 @@ public final class Host<R> implements ReplicationHost<R> {
         surroundings.ticker().advance();
         surroundings.contacts().tick();
         boolean chores = surroundings.ticker().now() % CHORE_TICKS == 0;
-        ticks.run(chores || surroundings.sharedLog().hasNoRoom());
+        ticks.run(surroundings.sharedLog().hasNoRoom());
         peers.tick(ticks.anyRecovering());
         trimmer.tick(chores);
         if (chores) {
+            ticks.wakeSome();
             sources.closeIdle();
             surroundings.sharedLog().checkDisk();
             restater.restateSome();

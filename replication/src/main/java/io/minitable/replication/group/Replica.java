@@ -9,6 +9,7 @@ import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.NodeRef;
+import io.minitable.replication.Closing;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.StateMachine;
@@ -130,8 +131,8 @@ final class Replica<R> implements ReplicatedGroup<R> {
     }
 
     @Override
-    public long closedTime() {
-        return stages.closedTime();
+    public Optional<Closing> closing() {
+        return stages.closing();
     }
 
     @Override

@@ -4,13 +4,16 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.NodeRef;
+import io.minitable.replication.Closing;
 import io.minitable.replication.consensus.Leader;
 import io.minitable.replication.consensus.Message;
+import io.minitable.replication.consensus.Quorum;
 import io.minitable.replication.consensus.Raft;
 import io.minitable.replication.consensus.Session;
 import io.minitable.replication.exchange.GroupOutput;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import io.minitable.replication.log.SharedLog;
 import io.minitable.rpc.NotLeaderException;
 import java.util.Objects;
 import java.util.Optional;
@@ -202,11 +205,21 @@ final class Stages<R> {
         }
     }
 
-    /** See {@link io.minitable.replication.ReplicatedGroup#closedTime}. */
-    long closedTime() {
-        return stage instanceof Stage.Leading<R> leading && isLeader()
-                ? leading.duties().leader().closedTime(surroundings.sharedLog().syncedFloor())
-                : 0;
+    Optional<Closing> closing() {
+        return duties().filter(_ -> isLeader())
+                .map(duties -> new QuorumClosing(duties.leader().quorum(), surroundings.sharedLog()));
+    }
+
+    private record QuorumClosing(Quorum quorum, SharedLog log) implements Closing {
+        @Override
+        public long time() {
+            return quorum.closedTime(log.syncedFloor());
+        }
+
+        @Override
+        public boolean isOver() {
+            return quorum.isOver();
+        }
     }
 
     private NotLeaderException notLeader() {

@@ -3,19 +3,22 @@ package io.minitable.replication.group;
 import io.minitable.replication.consensus.Contacts;
 import io.minitable.replication.exchange.Surroundings;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.stream.Stream;
 
 /** Gives ticks to the replicas that have something to do. The others sleep until they get work, or the contacts change. */
 final class Ticks {
+    private static final int SWEPT_REPLICAS = 128;
+
     private final Surroundings surroundings;
     private final Contacts contacts;
-    private final Collection<? extends Replica<?>> replicas;
+    private final NavigableMap<Long, ? extends Replica<?>> replicas;
     private List<Replica<?>> awake = new ArrayList<>();
     private long hurriedTick;
+    private long sweptGroupId;
 
-    Ticks(Surroundings surroundings, Collection<? extends Replica<?>> replicas) {
+    Ticks(Surroundings surroundings, NavigableMap<Long, ? extends Replica<?>> replicas) {
         this.surroundings = surroundings;
         this.contacts = surroundings.contacts();
         this.replicas = replicas;
@@ -25,10 +28,19 @@ final class Ticks {
         awake.add(replica);
     }
 
+    /** Wakes some replicas in turn, so that a leader tries again a member that has never been heard from. */
+    void wakeSome() {
+        List<? extends Replica<?>> some = replicas.tailMap(sweptGroupId, false).values().stream()
+                .limit(SWEPT_REPLICAS)
+                .toList();
+        some.forEach(Replica::wake);
+        sweptGroupId = some.size() < SWEPT_REPLICAS ? 0 : some.getLast().id();
+    }
+
     /** Ticks the replicas that are awake, or all. A second time within one tick does no harm. */
     void run(boolean all) {
         if (contacts.takeChange() || all) {
-            replicas.forEach(Replica::wake);
+            replicas.values().forEach(Replica::wake);
         }
         List<Replica<?>> due = awake;
         awake = new ArrayList<>();

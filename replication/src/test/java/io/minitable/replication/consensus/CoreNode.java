@@ -47,6 +47,13 @@ final class CoreNode {
         raft.leader().propose(ByteString.copyFromUtf8("from " + id));
     }
 
+    long closedTime() {
+        Leader leader = raft.leader();
+        return leader == null || log.commitIndex() < leader.firstIndex()
+                ? 0
+                : leader.quorum().closedTime(syncedFloor);
+    }
+
     boolean mayChangeMembers() {
         return raft.leader() != null
                 && log.commitIndex()

@@ -152,8 +152,7 @@ public final class RaftModel {
         long readIndex = input.action() == Action.READ ? committed.size() : state.readIndex;
         long confirmedIndex = step.next().confirmedReadIndex;
         checkState(confirmedIndex == 0 || confirmedIndex >= readIndex, "a stale read");
-        Leader leader = core.raft.leader();
-        boolean closes = leader != null && leader.closedTime(core.syncedFloor) > 0;
+        boolean closes = core.closedTime() > 0;
         long closedTerm = closes && (state.closedTerm == 0 || core.log.term() < state.closedTerm)
                 ? core.log.term()
                 : state.closedTerm;

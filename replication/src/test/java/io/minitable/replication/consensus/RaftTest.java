@@ -82,7 +82,7 @@ class RaftTest {
             A_READ              # Contacts # generation++;                                  # ''                   # stale read
             A_READ              # Leader   # majority(Long.MAX_VALUE, Progress::echo)       # Long.MAX_VALUE       # stale read
             A_CLOSED_TIME       # Contacts # generation++;                                  # ''                   # below a closed time
-            A_CLOSED_TIME       # Leader   # majority(ownSyncedFloor, Progress::syncedFloor) # ownSyncedFloor      # below a closed time
+            A_CLOSED_TIME       # Quorum   # count > voterCount / 2                         # count > 0            # below a closed time
             CHANGES_OF_MEMBERS  # Leader   # 2 * count > voterCount                         # 2 * count >= voterCount # two histories|lacks a committed
             """)
     void theModelCatches(String budget, String name, String right, String wrong, String complaint, @TempDir Path folder)

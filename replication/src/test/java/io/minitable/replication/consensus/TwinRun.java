@@ -161,7 +161,7 @@ public final class TwinRun {
         committed = commitIndex > shared ? core.log.between(0, commitIndex) : committed;
         if (leader != null) {
             checkState(
-                    leader.closedTime(core.syncedFloor)
+                    core.closedTime()
                             <= twin.saidInTime(
                                     core.syncedFloor, batch -> batch.beat().getSyncedFloor()),
                     "a time is closed too early");

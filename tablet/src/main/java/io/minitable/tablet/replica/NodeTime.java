@@ -57,7 +57,7 @@ public final class NodeTime {
     }
 
     /** Rises with each jump, and when the floor is ahead of the clock. A tablet's time then moves only after an entry. */
-    int doubts() {
+    public int doubts() {
         return doubts;
     }
 }

@@ -4,6 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.replication.Closing;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -18,8 +19,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a leader's work into its log. The requests of one turn of its node share an entry, and so do those that arrive
@@ -63,6 +66,7 @@ public final class Proposer {
     private int jumpsAtBranch;
     private int doubtsAtLastEntry;
 
+    private @Nullable Runnable onWake;
     private boolean drainScheduled;
     private boolean holdingWrites;
 
@@ -82,6 +86,7 @@ public final class Proposer {
     }
 
     void write(WriteRequest request, CompletableFuture<WriteResult> result) {
+        wake();
         RowLoader.Hold rows = keeper.loader().hold(replica.tablet().rowsToRead(List.of(request), List.of()));
         result.thenRun(rows.release());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
@@ -122,6 +127,7 @@ public final class Proposer {
     }
 
     private CompletableFuture<List<WriteResult>> propose(TabletCommand.Builder command) {
+        wake();
         Overrun.stamp(command.setFormatVersion(Formats.VERSION), time.read());
         // In a merge, the ways of both halves end where the next branch begins.
         if (branchId == 0 || jumpsAtBranch != time.jumps() || command.hasAbsorb()) {
@@ -155,7 +161,28 @@ public final class Proposer {
     public void close(long reached, long era) {
         if (mayClose(era)) {
             long limit = floorsInFlight.isEmpty() ? reached : Math.min(reached, floorsInFlight.getFirst());
-            replica.tablet().close(Math.min(limit, replica.group().closedTime()));
+            replica.tablet()
+                    .close(Math.min(
+                            limit, replica.group().closing().map(Closing::time).orElse(0L)));
+        }
+    }
+
+    public boolean isIdle() {
+        return waiting.isEmpty() && floorsInFlight.isEmpty();
+    }
+
+    /** Has an idle tablet that {@link #mayClose} follow a closed time, until it gets work or is woken. It then runs the task. */
+    public void rest(LongSupplier closedTime, Runnable task) {
+        replica.tablet().followClosed(closedTime);
+        onWake = task;
+    }
+
+    public void wake() {
+        Runnable task = onWake;
+        if (task != null) {
+            onWake = null;
+            replica.tablet().followClosed(null);
+            task.run();
         }
     }
 

@@ -29,6 +29,7 @@ public final class StoreKeeper {
     private static final Duration LONGEST_RUN = Duration.ofSeconds(1);
 
     private static final Duration FLUSH_INTERVAL = Duration.ofMinutes(1);
+    private static final int IDLE_POLLS = 10;
     private static final int NOTABLE_BACKLOG_POLLS = 5;
     private static final Duration FLUSH_RETRY = Duration.ofMillis(500);
 
@@ -48,6 +49,10 @@ public final class StoreKeeper {
     private CompletableFuture<Void> dueFlush = Futures.done();
     private boolean closed;
     private int backloggedPolls;
+    private int idlePolls;
+
+    /** Whether anyone has wanted to write since the last poll. An idle store is looked at less often. */
+    private boolean asked;
 
     public StoreKeeper(Environment environment, Store store, TabletSettings settings) {
         this.environment = environment;
@@ -98,6 +103,10 @@ public final class StoreKeeper {
         if (store.isCorrupt()) {
             onCorruption.run();
         }
+        if (!asked && writable && health.backlog() == StoreHealth.Backlog.NONE && ++idlePolls % IDLE_POLLS != 0) {
+            return;
+        }
+        asked = false;
         noteHealth(store.health());
         boolean stopped = !store.acceptsWrites() && !store.isCorrupt();
         if (stopped && !isDiskFull()) {
@@ -148,6 +157,7 @@ public final class StoreKeeper {
 
     /** Whether committed entries can be applied without blocking or failing. */
     boolean canWrite() {
+        asked = true;
         return !closed && writable && !store.isCorrupt() && store.backlog() != StoreHealth.Backlog.FULL;
     }
 

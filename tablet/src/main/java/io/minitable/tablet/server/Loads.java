@@ -17,12 +17,11 @@ import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the size and the write rate of each tablet that is led here, and where to split it. */
@@ -34,6 +33,9 @@ public final class Loads {
 
     /** Deletes do not shrink the store's estimate, so a tablet whose changes have stopped for this long is counted again. */
     private static final long QUIET_MICROS = 3 * Micros.PER_SECOND;
+
+    /** A flush or a compaction can change the estimate of a tablet whose rows have not changed. */
+    private static final int IDLE_INTERVALS = 30;
 
     /** The pause between such counts doubles up to this while they find nothing new. */
     private static final int MAX_RECOUNT_INTERVALS = 256;
@@ -62,8 +64,10 @@ public final class Loads {
     private final Store store;
     private final Worker worker;
     private final long maxCountedBytes;
-    private final Map<Long, Load> loads = new TreeMap<>();
+    private final Map<Long, Load> loads = new HashMap<>();
     private long advancedAtNanos;
+    private long intervals;
+    private boolean changed;
 
     public Loads(Environment environment, Replicas replicas, Store store, long maxCountedBytes) {
         this.maxCountedBytes = maxCountedBytes;
@@ -110,8 +114,12 @@ public final class Loads {
         long now = environment.loop().nanoTime();
         double seconds = (now - advancedAtNanos) / 1e9;
         advancedAtNanos = now;
+        intervals++;
         List<Replica> led = replicas.leading();
-        loads.keySet().retainAll(led.stream().map(Replica::id).collect(Collectors.toSet()));
+        loads.keySet()
+                .removeIf(id -> Optional.ofNullable(replicas.serving(id))
+                        .filter(Replica::leading)
+                        .isEmpty());
         for (Replica replica : led) {
             Size size = load(replica.id()).size;
             if (size != null && !size.range().equals(replica.range())) {
@@ -123,8 +131,19 @@ public final class Loads {
         }
     }
 
-    private static void advanceWrites(Replica replica, Load load, double seconds) {
+    /** Whether any report may differ since the last call, other than by its replica's descriptor. */
+    boolean takeChange() {
+        boolean was = changed;
+        changed = false;
+        return was;
+    }
+
+    private void advanceWrites(Replica replica, Load load, double seconds) {
         load.writes.advance(seconds);
+        if (load.writes.perSecond() == 0 && load.reportedPerSecond == 0) {
+            return;
+        }
+        changed = true;
         if (differ(load.writes.perSecond(), load.reportedPerSecond)) {
             load.reportedPerSecond = load.writes.perSecond();
         }
@@ -136,7 +155,9 @@ public final class Loads {
     }
 
     private void measure(Replica replica, Load load) {
-        if (load.measuring) {
+        boolean unchanged =
+                load.size != null && load.size.changedAt() == replica.tablet().unchangedSince();
+        if (load.measuring || (unchanged && (intervals + replica.id()) % IDLE_INTERVALS != 0)) {
             return;
         }
         load.measuring = true;
@@ -150,7 +171,7 @@ public final class Loads {
 
     private static boolean isOutdated(Load load, Tablet tablet, long estimate) {
         Size size = load.size;
-        long changedAt = tablet.version().getUnchangedSince();
+        long changedAt = tablet.unchangedSince();
         return size == null
                 || differ((double) estimate, (double) size.estimate())
                 || (++load.intervalsSinceCount >= load.recountIntervals
@@ -168,7 +189,8 @@ public final class Loads {
         });
     }
 
-    private static void note(Load load, Size size) {
+    private void note(Load load, Size size) {
+        changed = true;
         boolean news = load.size == null || differ((double) size.bytes(), (double) load.size.bytes());
         load.recountIntervals = news ? 1 : Math.min(2 * load.recountIntervals, MAX_RECOUNT_INTERVALS);
         load.intervalsSinceCount = 0;

@@ -31,17 +31,23 @@ public final class Reporter {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Duration LEADERLESS_AFTER = Duration.ofSeconds(5);
 
+    /** After a change, this many reports look at every replica, and later one in so many. */
+    private static final int FRESH_REPORTS = 3;
+
+    private static final int IDLE_REPORTS = 30;
+
     private final Environment environment;
     private final ControllerChannel controllers;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
     private final Loads loads;
     private final Supplier<TabletServerReport.Builder> vitals;
-    private final Map<Long, Long> leaderSeenAtNanos = new TreeMap<>();
+    private final Map<Long, Long> leaderlessSinceNanos = new TreeMap<>();
 
     /** What the controllers are known to have; null when they have to be told everything. */
     private @Nullable Picture acknowledged;
 
+    private int freshReports;
     private long sequence;
     private long firstNewId;
     private boolean busy;
@@ -66,7 +72,10 @@ public final class Reporter {
     }
 
     public void start() {
-        replicas.onChange(this::reportSoon);
+        replicas.onChange(() -> {
+            freshReports = FRESH_REPORTS;
+            reportSoon();
+        });
         environment.loop().every(INTERVAL, this::reportSoon);
         reportSoon();
     }
@@ -82,20 +91,21 @@ public final class Reporter {
 
     private void report() {
         changedMeanwhile = false;
-        Picture now = picture();
+        Picture now = acknowledged == null || mayHaveChanged() ? picture() : acknowledged;
         Picture before = Objects.requireNonNullElse(acknowledged, new Picture(Map.of(), Map.of()));
-        TabletServerReport report = vitals.get()
+        TabletServerReport.Builder report = vitals.get()
                 .setNode(environment.self())
                 .setSequence(++sequence)
                 .setFirstNewId(firstNewId)
-                .setFull(acknowledged == null)
-                .addAllLed(changes(before.led(), now.led()))
-                .addAllReplicas(changes(before.held(), now.held()))
-                .addAllDeletedTabletIds(before.held().keySet().stream()
-                        .filter(id -> !now.held().containsKey(id))
-                        .toList())
-                .build();
-        controllers.call(TabletAdminMethods.REPORT, report, TIMEOUT).whenComplete((response, failure) -> {
+                .setFull(acknowledged == null);
+        if (!now.equals(before)) {
+            report.addAllLed(changes(before.led(), now.led()))
+                    .addAllReplicas(changes(before.held(), now.held()))
+                    .addAllDeletedTabletIds(before.held().keySet().stream()
+                            .filter(id -> !now.held().containsKey(id))
+                            .toList());
+        }
+        controllers.call(TabletAdminMethods.REPORT, report.build(), TIMEOUT).whenComplete((response, failure) -> {
             // A report without an answer may have arrived or not, so there is nothing to count changes from.
             acknowledged = failure == null && !response.getWantFull() ? now : null;
             if (failure == null && firstNewId == 0 && response.getFirstNewId() != 0) {
@@ -109,6 +119,15 @@ public final class Reporter {
         });
     }
 
+    /** Looking at thousands of idle replicas would be most of what their server does. */
+    private boolean mayHaveChanged() {
+        if (host.laggingGroupIds().findAny().isPresent()) {
+            freshReports = FRESH_REPORTS;
+        }
+        freshReports = Math.max(freshReports - 1, -1);
+        return loads.takeChange() || freshReports >= 0 || sequence % IDLE_REPORTS == 0;
+    }
+
     private static <V> List<V> changes(Map<Long, V> before, Map<Long, V> now) {
         return now.entrySet().stream()
                 .filter(entry -> !entry.getValue().equals(before.get(entry.getKey())))
@@ -120,7 +139,7 @@ public final class Reporter {
         Picture picture = new Picture(new TreeMap<>(), new TreeMap<>());
         replicas.leading().forEach(replica -> picture.led().put(replica.id(), loads.report(replica)));
         host.groups().forEach(group -> picture.held().put(group.id(), describe(group)));
-        leaderSeenAtNanos.keySet().retainAll(picture.held().keySet());
+        leaderlessSinceNanos.keySet().retainAll(picture.held().keySet());
         return picture;
     }
 
@@ -149,8 +168,10 @@ public final class Reporter {
 
     private boolean isLongLeaderless(ReplicatedGroup<?> group) {
         long now = environment.loop().nanoTime();
-        long seenAt = leaderSeenAtNanos.merge(
-                group.id(), now, (earlier, _) -> group.leader().isPresent() ? now : earlier);
-        return now - seenAt > LEADERLESS_AFTER.toNanos();
+        if (group.leader().isPresent()) {
+            leaderlessSinceNanos.remove(group.id());
+            return false;
+        }
+        return now - leaderlessSinceNanos.computeIfAbsent(group.id(), _ -> now) > LEADERLESS_AFTER.toNanos();
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.Micros;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.replication.ReplicationHost;
@@ -33,6 +34,7 @@ public final class Ticker {
     private static final Duration GRACE = Duration.ofMillis(15);
 
     private static final long LATE_PARTS = 400;
+    private static final long IDLE_MICROS = Micros.PER_SECOND / 2;
     private static final int CHORE_TICKS = 200;
 
     private final Loop loop;
@@ -42,11 +44,17 @@ public final class Ticker {
     private final long intervalMicros;
     private final List<Runnable> listeners = new ArrayList<>();
 
-    /** The tablets that have not reached the last tick. */
+    private final RestingTablets resting = new RestingTablets(this::noteAwake);
+
+    /** The tablets that do not rest, and those of them that have not reached the last tick. */
+    private final List<Replica> active = new ArrayList<>();
+
     private final List<Replica> behind = new ArrayList<>();
 
     private ClusterClock.Bounds bounds = new ClusterClock.Bounds(0, 0, 0);
     private boolean closeScheduled;
+    private int lagging;
+    private int doubts;
     private long ticks;
     private long tickMicros;
     private long tickNanos;
@@ -98,29 +106,52 @@ public final class Ticker {
     }
 
     private void tick() {
+        long era = bounds.era();
         bounds = replicas.time().read();
-        long pastMicros = bounds.lowerMicros() % intervalMicros;
-        long micros = bounds.lowerMicros() - (pastMicros < intervalMicros / 4 ? pastMicros : 0);
         boolean chores = ++ticks % CHORE_TICKS == 0;
-        commitNanos += behind.size() * (loop.nanoTime() - tickNanos);
-        commits += behind.size();
-        tickNanos = loop.nanoTime();
-        tickMicros = micros;
-        host.raiseFloor(micros);
-        var _ = replicas.time().floor();
         boolean checksCapture = isCaptureInDoubt();
+        noteReached(lagging);
+        resting.wakeBefore(chores || checksCapture || era != bounds.era() ? Long.MAX_VALUE : tickMicros);
+        long pastMicros = bounds.lowerMicros() % intervalMicros;
+        tickMicros = bounds.lowerMicros() - (pastMicros < intervalMicros / 4 ? pastMicros : 0);
+        tickNanos = loop.nanoTime();
+        host.raiseFloor(tickMicros);
+        wakeIfInDoubt();
+        List<Replica> awake = checksCapture ? replicas.leading() : List.copyOf(active);
+        active.clear();
         behind.clear();
-        for (Replica replica : replicas.leading()) {
+        for (Replica replica : awake) {
             replica.proposer().drain();
-            if (!replica.isSealed() && !replica.isFrozen()) {
+            if (replica.leading() && !replica.isSealed() && !replica.isFrozen()) {
                 tick(replica, checksCapture, chores);
             }
         }
+        lagging = behind.size() + resting.countBefore(tickMicros);
         announceSoon();
         close();
-        if (behind.isEmpty()) {
+        if (lagging == 0) {
             announce();
         }
+    }
+
+    private void wakeIfInDoubt() {
+        var _ = replicas.time().floor();
+        if (doubts != replicas.time().doubts()) {
+            doubts = replicas.time().doubts();
+            resting.wakeBefore(Long.MAX_VALUE);
+        }
+    }
+
+    private void noteAwake(Replica replica) {
+        active.add(replica);
+        if (replica.last() < tickMicros) {
+            behind.add(replica);
+        }
+    }
+
+    private void noteReached(int count) {
+        commitNanos += count * (loop.nanoTime() - tickNanos);
+        commits += count;
     }
 
     @SuppressWarnings("ReferenceEquality") // The list is the same until something changes.
@@ -142,8 +173,12 @@ public final class Ticker {
             checkedCatalogVersion = capture.isPresent() ? -1 : checkedCatalogVersion;
             replica.proposer().command(command).thenRun(this::closeSoon);
         }
-        if (lags) {
-            behind.add(replica);
+        boolean mayRest = replica.proposer().isIdle()
+                && replica.proposer().mayClose(bounds.era())
+                && replica.last() - replica.lastEntry() > IDLE_MICROS
+                && tickMicros - replica.last() < 2 * intervalMicros;
+        if (!mayRest || !resting.add(replica)) {
+            noteAwake(replica);
         }
     }
 
@@ -159,13 +194,18 @@ public final class Ticker {
     }
 
     private void close() {
-        var _ = replicas.time().floor();
-        int before = behind.size();
-        if (behind.removeIf(this::reachesTick)) {
-            commitNanos += (before - behind.size()) * (loop.nanoTime() - tickNanos);
-            commits += before - behind.size();
+        wakeIfInDoubt();
+        if (lagging == 0) {
+            return;
+        }
+        resting.close(tickMicros);
+        behind.removeIf(this::reachesTick);
+        int reached = lagging - behind.size() - resting.countBefore(tickMicros);
+        if (reached > 0) {
+            lagging -= reached;
+            noteReached(reached);
             announceSoon();
-            if (behind.isEmpty()) {
+            if (lagging == 0) {
                 loop.execute(this::announce);
             }
         }

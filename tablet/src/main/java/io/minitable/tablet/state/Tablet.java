@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public final class Tablet {
 
     /** No entry will commit at or below this time. Only the leader knows it, and nothing that is stored depends on it. */
     private long closed;
+
+    /** While the tablet rests, a closed time that it shares with others. */
+    private @Nullable LongSupplier sharedClosed;
 
     private long lastWrite;
     private long unchangedSince;
@@ -221,6 +225,12 @@ public final class Tablet {
         closed = record.getFrozen() ? closed : Math.max(closed, time);
     }
 
+    /** Follows a closed time until it is given another, or null. That must happen before the next entry is proposed. */
+    public void followClosed(@Nullable LongSupplier time) {
+        closed = last();
+        sharedClosed = time;
+    }
+
     /** Lets go of the changes that live forwarding no longer needs at this time, as an entry would. */
     public void trimTail(long time) {
         tail.trim(time);
@@ -372,7 +382,12 @@ public final class Tablet {
 
     /** Every write at or below this time has been applied. */
     public long last() {
-        return Math.max(last, closed);
+        return Math.max(Math.max(last, closed), sharedClosed == null ? 0 : sharedClosed.getAsLong());
+    }
+
+    /** No row has changed after this timestamp. */
+    public long unchangedSince() {
+        return unchangedSince;
     }
 
     public long lastEntry() {

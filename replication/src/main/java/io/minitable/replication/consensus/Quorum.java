@@ -1,0 +1,42 @@
+package io.minitable.replication.consensus;
+
+import java.util.List;
+
+/**
+ * The sessions by which a leader closes time, for as long as its node's generation lasts. Groups with the same voters have
+ * equal ones, so one look serves them all.
+ *
+ * @param sessions of the other voters that follow, in order of id
+ */
+public record Quorum(Contacts contacts, long generation, List<Session> sessions, int voterCount) {
+    /** A time that the floor of every later leader has reached, or 0. */
+    public long closedTime(long ownSyncedFloor) {
+        if (generation != contacts.generation()) {
+            return 0;
+        }
+        long best = isSyncedByMost(ownSyncedFloor, ownSyncedFloor) ? ownSyncedFloor : 0;
+        for (Session session : sessions) {
+            if (session.syncedFloor > best && isSyncedByMost(session.syncedFloor, ownSyncedFloor)) {
+                best = session.syncedFloor;
+            }
+        }
+        return best;
+    }
+
+    /** Whether a generation has ended, so that the leader has to be asked again. */
+    public boolean isOver() {
+        boolean over = generation != contacts.generation();
+        for (Session session : sessions) {
+            over |= session.ended;
+        }
+        return over;
+    }
+
+    private boolean isSyncedByMost(long time, long ownSyncedFloor) {
+        int count = ownSyncedFloor >= time ? 1 : 0;
+        for (Session session : sessions) {
+            count += session.syncedFloor >= time ? 1 : 0;
+        }
+        return count > voterCount / 2;
+    }
+}
