@@ -17,6 +17,7 @@ import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.Recollection;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.KeeperMethods;
@@ -39,12 +40,15 @@ public final class HistoryKeeper implements ControlPlugin {
     /** Each report is a command, so the tablet servers together send at most a hundred a second. */
     private static final int PAUSE_MILLIS_PER_SERVER = 10;
 
+    private static final Duration GATHERING = Duration.ofMillis(250);
+
     private static final long RECENT_MICROS = Duration.ofDays(1).toSeconds() * Micros.PER_SECOND;
 
     private final ControlContext context;
     private final SortedMap<Long, TableWitness> witnessByTable = new TreeMap<>();
     private final Losses losses = new Losses();
     private volatile long recentLosses;
+    private CompletableFuture<Void> nextTurn = Futures.done();
     private boolean leading;
 
     public HistoryKeeper(ControlContext context) {
@@ -72,7 +76,7 @@ public final class HistoryKeeper implements ControlPlugin {
                 PAUSE_MILLIS_PER_SERVER * context.nodes(NodeRole.TABLET).size());
         HistoryReport command =
                 report.toBuilder().setReceivedAt(context.clock().getNowMicros()).build();
-        return context.propose(this, command.toByteString()).thenApply(reply -> {
+        return turnOf(report).thenCompose(_ -> context.propose(this, command.toByteString())).thenApply(reply -> {
             try {
                 return HistoryReportReply.newBuilder()
                         .mergeFrom(reply)
@@ -82,6 +86,17 @@ public final class HistoryKeeper implements ControlPlugin {
                 throw new IllegalStateException(e);
             }
         });
+    }
+
+    /** Routine reports wait a moment for each other, and then share their messages and their sync. */
+    private CompletableFuture<Void> turnOf(HistoryReport report) {
+        if (report.getRecollectionsCount() > 0 || report.getLossesCount() > 0) {
+            return Futures.done();
+        }
+        if (nextTurn.isDone()) {
+            nextTurn = context.environment().loop().after(GATHERING);
+        }
+        return nextTurn;
     }
 
     @Override

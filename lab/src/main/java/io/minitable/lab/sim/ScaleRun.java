@@ -53,11 +53,16 @@ public final class ScaleRun {
 
     /** Gives the loads on the tablet servers, the sample servers and the controllers while nothing fails. */
     public Map<NodeRole, List<Load>> run() {
+        return run(STEADY);
+    }
+
+    /** The same over a longer time, in which the clients' random choices even out. */
+    Map<NodeRole, List<Load>> run(Duration measured) {
         var _ = phase("nodes register", cluster::awaitHealthy);
         var _ = phase("a table and its sample are made", () -> workload.createTable(TABLE, tablets, shards, "50%"));
         workload.start(Duration.ofMillis(5));
         world.runFor(STEADY.multipliedBy(2));
-        Map<NodeRole, List<Load>> steady = phase("nothing fails", () -> world.runFor(STEADY));
+        Map<NodeRole, List<Load>> steady = phase("nothing fails", () -> world.runFor(measured));
         reportState();
         var _ = phase("a tablet server is lost and its replicas are rebuilt", this::loseATabletServer);
         var _ = phase("the controllers' leader restarts", this::restartTheControllersLeader);
