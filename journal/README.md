@@ -22,6 +22,7 @@ specification that it was built to. None of them is in this repository.
 **Replication and placement**
 
 - [How much of replication the library does](replication-on-microraft.md)
+- [Paying for each turn: an own Raft core, and idle tablets](paying-for-each-turn.md)
 - [Rejoining with an old or empty disk](disks-that-forget.md)
 - [What a sync of the shared log costs](log-syncs.md)
 - [Which servers hold a tablet together](copysets.md)

@@ -76,16 +76,18 @@ public final class HistoryKeeper implements ControlPlugin {
                 PAUSE_MILLIS_PER_SERVER * context.nodes(NodeRole.TABLET).size());
         HistoryReport command =
                 report.toBuilder().setReceivedAt(context.clock().getNowMicros()).build();
-        return turnOf(report).thenCompose(_ -> context.propose(this, command.toByteString())).thenApply(reply -> {
-            try {
-                return HistoryReportReply.newBuilder()
-                        .mergeFrom(reply)
-                        .setPauseMillis(pauseMillis)
-                        .build();
-            } catch (InvalidProtocolBufferException e) {
-                throw new IllegalStateException(e);
-            }
-        });
+        return turnOf(report)
+                .thenCompose(_ -> context.propose(this, command.toByteString()))
+                .thenApply(reply -> {
+                    try {
+                        return HistoryReportReply.newBuilder()
+                                .mergeFrom(reply)
+                                .setPauseMillis(pauseMillis)
+                                .build();
+                    } catch (InvalidProtocolBufferException e) {
+                        throw new IllegalStateException(e);
+                    }
+                });
     }
 
     /** Routine reports wait a moment for each other, and then share their messages and their sync. */
