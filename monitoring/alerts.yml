@@ -67,6 +67,12 @@ groups:
         annotations:
           summary: A sample's store on {{ $labels.instance }} failed, and was opened again or rebuilt.
           description: The node's log gives the cause. Suspect its disk.
+      - alert: MinitableTabletStoreRebuilt
+        expr: minitable_tablet_store_corruptions_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The tablet store on {{ $labels.instance }} failed a checksum, and is rebuilt from other replicas.
+          description: Suspect its disk. The alert ends at the node's next start.
       - alert: MinitableAnswersOld
         expr: histogram_quantile(0.99, sum by (le) (rate(minitable_gateway_answer_age_seconds_bucket[5m]))) > 2.5
         for: 10m

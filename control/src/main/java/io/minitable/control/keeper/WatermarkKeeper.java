@@ -43,6 +43,9 @@ public final class WatermarkKeeper implements ControlPlugin {
     /** More than a tick. One replica is always a moment ahead, and waiting for the other is cheaper than changing. */
     private static final long LAGGING_MICROS = Micros.PER_SECOND * 3 / 20;
 
+    /** How long a new leader holds back a watermark from before its time. A table that is stuck has no newer one. */
+    private static final Duration HOLD = Duration.ofSeconds(3);
+
     private final ControlContext context;
     private final Loop loop;
     private final Ledger ledger = new Ledger();
@@ -53,6 +56,8 @@ public final class WatermarkKeeper implements ControlPlugin {
     private boolean proposing;
     private volatile double oldestAgeSeconds = Double.NaN;
     private boolean leading;
+    private long ledSinceMicros;
+    private long ledSinceNanos;
 
     private record Poll(WatermarkRequest request, CompletableFuture<Void> over) {}
 
@@ -119,6 +124,8 @@ public final class WatermarkKeeper implements ControlPlugin {
     @Override
     public void lead() {
         leading = true;
+        ledSinceNanos = loop.nanoTime();
+        ledSinceMicros = context.clock().getNowMicros();
     }
 
     @Override
@@ -175,13 +182,34 @@ public final class WatermarkKeeper implements ControlPlugin {
     }
 
     private CompletableFuture<WatermarkReply> read(WatermarkRequest request) {
-        return waitFor(request).thenCompose(_ -> context.confirmLeadership()).thenApply(_ -> {
-            WatermarkReply.Builder reply = WatermarkReply.newBuilder()
-                    .setClock(context.clock())
-                    .setCatalogVersion(context.catalog().version());
-            request.getTableIdsList().forEach(tableId -> reply.addTables(describe(tableId)));
-            return reply.build();
-        });
+        return waitFor(pastEarlierLeaders(request))
+                .thenCompose(_ -> waitFor(request))
+                .thenCompose(_ -> context.confirmLeadership())
+                .thenApply(_ -> {
+                    WatermarkReply.Builder reply = WatermarkReply.newBuilder()
+                            .setClock(context.clock())
+                            .setCatalogVersion(context.catalog().version());
+                    request.getTableIdsList().forEach(tableId -> reply.addTables(describe(tableId)));
+                    return reply.build();
+                });
+    }
+
+    /** Controllers that were restored or forced have forgotten the latest watermarks, and cannot tell that they have. */
+    private WatermarkRequest pastEarlierLeaders(WatermarkRequest request) {
+        Duration left = HOLD.minusNanos(loop.nanoTime() - ledSinceNanos);
+        if (left.isNegative()) {
+            return WatermarkRequest.getDefaultInstance();
+        }
+        return WatermarkRequest.newBuilder()
+                .addAllTableIds(request.getTableIdsList().stream()
+                        .filter(id -> context.catalog()
+                                .table(id)
+                                .filter(WatermarkKeeper::hasWatermark)
+                                .isPresent())
+                        .toList())
+                .setMinimum(ledSinceMicros)
+                .setWaitMillis((int) left.toMillis())
+                .build();
     }
 
     private CompletableFuture<Void> waitFor(WatermarkRequest request) {

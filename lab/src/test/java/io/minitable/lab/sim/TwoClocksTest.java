@@ -3,10 +3,12 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.lab.sim.history.Excuses;
+import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.WatermarkReading;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,30 @@ class TwoClocksTest {
                 .isGreaterThan(reader.agent().clock().upperBoundMicros());
         assertThat(reading.maxAgeMicros(reading.watermark(tableId))).isEmpty();
         scene.finish();
+    }
+
+    @Test
+    void restoredControllersGiveNoWatermarkBelowOneThatTheyHaveForgotten() {
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        scene.runSeconds(5);
+        long tableId = scene.table().id();
+        Analyst analyst = new Analyst(scene.cluster, reader, scene.workload.history());
+        long before = scene.world.await(analyst.readWatermark(tableId)).watermark(tableId);
+        controllers.forEach(SimulatedNode::crash);
+        scene.network.hold(packet -> packet.message() instanceof FrontierReport);
+        for (int i = 0; i < controllers.size(); i++) {
+            controllers.get(i).restore(backups.get(i));
+        }
+        scene.world.schedule(Duration.ofSeconds(2).toNanos(), scene.network::release);
+
+        List<Long> after = new ArrayList<>();
+        for (int read = 0; read < 50; read++) {
+            var _ = analyst.readWatermark(tableId).thenAccept(reading -> after.add(reading.watermark(tableId)));
+            scene.world.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(after).isNotEmpty().allMatch(watermark -> watermark >= before);
     }
 
     private void cut(List<SimulatedNode> some, List<SimulatedNode> others) {
