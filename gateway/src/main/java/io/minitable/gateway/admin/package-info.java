@@ -1,4 +1,4 @@
-/** The statements that the controllers carry out: changes to tables and roles, and the procedures in the schema minitable. */
+/** The statements that the controllers carry out: changes to tables, views and roles, and the procedures in the schema minitable. */
 @NullMarked
 package io.minitable.gateway.admin;
 

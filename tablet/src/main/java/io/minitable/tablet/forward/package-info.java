@@ -8,7 +8,7 @@
  *
  * <p>Every message is read from applied history and carries its lineage, and no segment starts before its log is complete. Nothing else here
  * matters to exactness: a feed's state only saves work, and the replica's next answer corrects it. Nothing is queued.
- * A peer has at most one message of each kind in flight, and no write ever waits for one.
+ * A peer has at most one segment of each kind and three chunks of snapshots in flight, and no write ever waits for one.
  */
 @NullMarked
 package io.minitable.tablet.forward;
