@@ -61,6 +61,8 @@ One 8-core virtual machine ran the servers and 150 clients, on a million rows. I
 | and shared closed time, lazier reports and polls | 249 | 8; 35 | 0.044 |
 | before | 261 | 10; 32 | 0.105 |
 | the first release | 250 | 6; 19 | 0.103 |
+| shared closed time again | 262 | 8; 38 | 0.041 |
+| before | 266 | 16; 60 | 0.109 |
 
 With 3,000 replicas, on a busy machine, a server used 0.13 core while each of its 1,000 leaders was asked four times a tick how far it had closed. Half of that
 was cache misses in that one loop. Once tablets with the same voters shared one time it used 0.067.
