@@ -16,6 +16,7 @@ class BadMachineTest {
     private static final int SERVERS = 6;
     private static final int TABLETS = 12;
     private static final Duration NOTICED_WITHIN = Duration.ofSeconds(12);
+    private static final Duration WATCHED = Duration.ofSeconds(6);
     private static final long USUAL_AGE_MICROS = 150_000;
 
     private final World world = new World(1);
@@ -41,7 +42,7 @@ class BadMachineTest {
     void aSlowDiskHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
         bad.process().setMaxWorkTime(Duration.ofMillis(400));
         // The followers close an idle tablet's time, so only a write waits for the leader's disk.
-        for (long millis = 0; millis < 4_000; millis += 250) {
+        for (long millis = 0; millis < NOTICED_WITHIN.plus(WATCHED).toMillis(); millis += 250) {
             world.schedule(
                     Duration.ofMillis(millis).toNanos(),
                     () -> cluster.catalog().tables().forEach(workload::putEveryKey));
@@ -108,7 +109,7 @@ class BadMachineTest {
         long beganNanos = world.nowNanos();
         world.runFor(NOTICED_WITHIN);
         long noticedNanos = world.nowNanos();
-        world.runFor(Duration.ofSeconds(6));
+        world.runFor(WATCHED);
 
         assertThat(workload.history().worstAgeMicrosSince(beganNanos)).isGreaterThan(USUAL_AGE_MICROS);
         assertThat(workload.history().worstAgeMicrosSince(noticedNanos)).isBetween(1L, USUAL_AGE_MICROS);
