@@ -59,6 +59,10 @@ No witness spoke. That was the only failure in the first 5,600 seeds. Each half'
 | 12080915 | An operator's split and another's merge of one boundary undid each other dozens of times a second, as neither saw its own end. | A split waits half a second after a merge. |
 | 12141091 | A survivor applied a split after it was chosen, so its successor never started. A second force left the child's keys to no tablet, with nothing to force. | Any keys that a force leaves uncovered are listed as a lost tablet. The child's rows are only in the files that were set aside. |
 
+A check on real processes went back to before a merge and a later split, and forced the child first, as the status advised. The guard against
+`accept_empty` looked for a leader's report that enclosed the child, and the old replicas only overlapped it. It now inspects the replicas themselves.
+A force also left the keys of the children that it gave up to whichever leader reported them. It now continues or lists them in the same step.
+
 About one restore in a hundred still ends refused, with or without merges: the only replicas of a tablet predate a split whose child is in service.
 Cutting the survivor down to the keys that are still its own would end that.
 

@@ -127,6 +127,7 @@ final class ForcedRecovery {
                     "Lost replicas of a tablet that still has its majority are replaced by themselves.");
         }
         // Learners and former members count too, and so do the replicas that it was to be made from.
+        // Outdated replicas of other tablets may have its rows.
         LongPredicate isOwn = id -> id == tabletId || id == entry.getPredecessorId();
         TableTablets table =
                 term.directory().table(entry.getTablet().getTableId()).orElseThrow();
@@ -137,9 +138,12 @@ final class ForcedRecovery {
                                 || (replica.getTableId() == table.id()
                                         && term.directory()
                                                 .tablet(replica.getTabletId())
+                                                .map(TabletEntry::getTablet)
+                                                .filter(other -> !tablets.isBehind(other)
+                                                        && replica.getVersion() >= other.getVersion())
                                                 .isEmpty()
                                         && !table.hasAbandoned(replica.getTabletId())))
-                .thenCompose(found -> plan(entry.getTablet(), isOwn, found, acceptEmpty))
+                .thenCompose(found -> plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
@@ -151,16 +155,22 @@ final class ForcedRecovery {
                 .whenComplete((_, _) -> tablets.askForFullReports());
     }
 
-    /** What is left of the tablets that it has absorbed stands in for any keys that its own survivor lacks. */
+    /** What is left of the tablets that it or its children have absorbed stands in for any keys that its own survivor lacks. */
     private CompletableFuture<ControlCommand.ForceTablet.Builder> plan(
-            TabletDescriptor tablet, LongPredicate isOwn, List<TabletCommands.Found> found, boolean acceptEmpty) {
+            TableTablets table,
+            TabletDescriptor tablet,
+            LongPredicate isOwn,
+            List<TabletCommands.Found> found,
+            boolean acceptEmpty) {
         List<TabletCommands.Found> bestFirst = found.stream()
                 .sorted(Comparator.comparing(TabletCommands.Found::replica, LEAST_COMPLETE_FIRST.reversed()))
                 .toList();
         Set<Long> seenIds = new HashSet<>();
         List<TabletCommands.Found> absorbed = bestFirst.stream()
-                .filter(each -> TableTablets.hasAbsorbed(tablet, each.tablet())
-                        && childInService(each).isEmpty())
+                .filter(each ->
+                        term.directory().tablet(each.tablet().getTabletId()).isEmpty()
+                                && TableTablets.hasAbsorbed(/* tablet= */ heir(table, each), /* other= */ each.tablet())
+                                && childInService(each).isEmpty())
                 .filter(each -> !isOwn.test(each.tablet().getTabletId())
                         && seenIds.add(each.tablet().getTabletId()))
                 .toList();
@@ -172,9 +182,14 @@ final class ForcedRecovery {
                                         TableTablets.startOf(each.tablet()).equals(TableTablets.startOf(tablet))))
                 .findFirst()
                 .map(survivor -> CompletableFuture.completedFuture(fromSurvivor(tablet, survivor)))
-                .orElseGet(() -> fromNothing(tablet, acceptEmpty))
+                .orElseGet(() -> fromNothing(table, tablet, found, acceptEmpty))
                 .thenApply(command -> command.addAllAbsorbed(
                         absorbed.stream().map(ForcedRecovery::survivor).toList()));
+    }
+
+    /** The tablet that has the replica's first key now. */
+    private static TabletDescriptor heir(TableTablets table, TabletCommands.Found found) {
+        return table.tabletAt(TableTablets.startOf(found.tablet())).getTablet();
     }
 
     private static ControlCommand.Survivor survivor(TabletCommands.Found found) {
@@ -233,17 +248,16 @@ final class ForcedRecovery {
     }
 
     private CompletableFuture<ControlCommand.ForceTablet.Builder> fromNothing(
-            TabletDescriptor tablet, boolean acceptEmpty) {
-        for (TabletEntry other :
-                term.directory().table(tablet.getTableId()).orElseThrow().tablets()) {
-            TabletDescriptor parent =
-                    tablets.status(other.getTablet().getTabletId()).report().getTablet();
-            if (tablets.hasGoneBack(other.getTablet())
-                    && Messages.range(parent.getKeys()).encloses(Messages.range(tablet.getKeys()))) {
+            TableTablets table, TabletDescriptor tablet, List<TabletCommands.Found> found, boolean acceptEmpty) {
+        for (TabletCommands.Found other : found) {
+            TabletDescriptor heir = heir(table, other);
+            if (heir.getTabletId() != tablet.getTabletId()
+                    && tablets.mayNeedForce(heir)
+                    && Messages.range(other.tablet().getKeys()).contains(TableTablets.startOf(tablet))) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                        "the rows of tablet %d are in tablet %d, which has gone back to before their split"
-                                .formatted(tablet.getTabletId(), parent.getTabletId()),
-                        "Force that one instead.");
+                        "%s has rows of tablet %d, which was part of tablet %d, in a replica from before their split"
+                                .formatted(other.node().getName(), tablet.getTabletId(), heir.getTabletId()),
+                        "Force that one first: " + Listings.forceCall(heir, false));
             }
         }
         if (!acceptEmpty) {

@@ -13,11 +13,14 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletListing;
+import io.minitable.protocol.TabletReplicaReport;
 import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletRoute;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -82,15 +85,20 @@ final class Listings {
 
     CompletableFuture<ListTabletsResponse> tablets() {
         ListTabletsResponse.Builder listing = ListTabletsResponse.newBuilder();
+        Map<Long, TabletDescriptor> lastWithSurvivor = new HashMap<>();
         return survey.tablets((table, entry) -> {
+                    if (hasSurvivor(entry.getTablet())) {
+                        lastWithSurvivor.put(table.id(), entry.getTablet());
+                    }
                     if (!entry.getTablet().getSealed()) {
-                        listing.addTablets(describe(table, entry));
+                        listing.addTablets(
+                                describe(table, entry, lastWithSurvivor.getOrDefault(table.id(), entry.getTablet())));
                     }
                 })
                 .thenApply(_ -> listing.build());
     }
 
-    private TabletListing describe(TableTablets table, TabletEntry entry) {
+    private TabletListing describe(TableTablets table, TabletEntry entry, TabletDescriptor lastWithSurvivor) {
         TabletDescriptor tablet = entry.getTablet();
         TabletReport report = tablets.status(tablet.getTabletId()).report();
         return TabletListing.newBuilder()
@@ -99,7 +107,7 @@ final class Listings {
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
                 .setState(state(table, entry))
-                .setDetail(Stream.concat(troubles(table, tablet).stream(), remedy(entry).stream())
+                .setDetail(Stream.concat(troubles(table, tablet).stream(), remedy(entry, lastWithSurvivor).stream())
                         .collect(Collectors.joining("; ")))
                 .build();
     }
@@ -143,8 +151,11 @@ final class Listings {
         return troubles;
     }
 
-    /** What ends the block of a tablet that may have had a leader and has none. */
-    private Optional<String> remedy(TabletEntry entry) {
+    /**
+     * What ends the block of a tablet that may have had a leader and has none. If it has no replica, its rows may be in old ones of
+     * the nearest tablet before it that has any.
+     */
+    private Optional<String> remedy(TabletEntry entry, TabletDescriptor lastWithSurvivor) {
         TabletDescriptor tablet = entry.getTablet();
         boolean isNew = !entry.getStarted()
                 && entry.getPredecessorId() == 0
@@ -155,11 +166,9 @@ final class Listings {
         List<NodeRef> down = tablet.getVotersList().stream()
                 .filter(voter -> !nodes.isUp(voter.getId()))
                 .toList();
-        boolean hasSurvivor = tablet.getVotersList().stream()
-                .filter(voter -> !down.contains(voter))
-                .flatMap(voter -> tablets.replica(voter.getId(), tablet.getTabletId()).stream())
-                .anyMatch(replica -> replica.getTableId() != 0);
-        return Optional.of("%s, CALL minitable.force_tablet(%d, accept_data_loss => true%s)"
+        boolean hasSurvivor = hasSurvivor(tablet);
+        boolean otherFirst = !hasSurvivor && hasOnlyOldSurvivors(lastWithSurvivor);
+        return Optional.of("%s, %s%s"
                 .formatted(
                         down.isEmpty()
                                 ? "if this lasts"
@@ -167,8 +176,31 @@ final class Listings {
                                         + (down.size() == 1 && hasSurvivor
                                                 ? ", with an empty folder if its own is lost; if the tablet still waits"
                                                 : " or, if that data is lost for good"),
-                        tablet.getTabletId(),
-                        hasSurvivor ? "" : ", accept_empty => true"));
+                        otherFirst ? "first force the tablet whose older replicas may have its rows: " : "",
+                        otherFirst ? forceCall(lastWithSurvivor, false) : forceCall(tablet, !hasSurvivor)));
+    }
+
+    static String forceCall(TabletDescriptor tablet, boolean acceptEmpty) {
+        return "CALL minitable.force_tablet(%d, accept_data_loss => true%s)"
+                .formatted(tablet.getTabletId(), acceptEmpty ? ", accept_empty => true" : "");
+    }
+
+    private boolean hasSurvivor(TabletDescriptor tablet) {
+        return tablets.isBehind(tablet) || survivors(tablet).findAny().isPresent();
+    }
+
+    private boolean hasOnlyOldSurvivors(TabletDescriptor tablet) {
+        return tablets.isBehind(tablet)
+                || (tablets.leader(tablet).isEmpty()
+                        && hasSurvivor(tablet)
+                        && survivors(tablet).allMatch(replica -> replica.getVersion() < tablet.getVersion()));
+    }
+
+    private Stream<TabletReplicaReport> survivors(TabletDescriptor tablet) {
+        return tablet.getVotersList().stream()
+                .filter(voter -> nodes.isUp(voter.getId()))
+                .flatMap(voter -> tablets.replica(voter.getId(), tablet.getTabletId()).stream())
+                .filter(replica -> replica.getTableId() != 0);
     }
 
     CompletableFuture<ListNodesResponse> nodes() {

@@ -203,6 +203,11 @@ final class TabletTracker {
                 .findFirst();
     }
 
+    /** Whether it has no leader, or one that {@link #isBehind}. */
+    boolean mayNeedForce(TabletDescriptor tablet) {
+        return isBehind(tablet) || leader(tablet).isEmpty();
+    }
+
     /** The members that are down or not caught up, each with the reason. */
     List<String> troubles(TabletDescriptor tablet) {
         List<String> troubles = new ArrayList<>();

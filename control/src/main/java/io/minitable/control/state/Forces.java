@@ -33,13 +33,11 @@ final class Forces {
         long holderId = command.hasReclaimed() ? lost.getTabletId() : store.nextId();
         switch (command.getSourceCase()) {
             case RECLAIMED -> directory.reclaim(command.getReclaimed());
-            case SURVIVOR -> {
-                directory.succeed(entry, command.getSurvivor(), holderId);
-                coverOtherKeys(lost, command);
-            }
+            case SURVIVOR -> succeed(entry, command, holderId);
             case EMPTY_ON, SOURCE_NOT_SET -> {
                 TableTablets table = directory.table(lost.getTableId()).orElseThrow();
-                command.getAbsorbedList()
+                command.getAbsorbedList().stream()
+                        .filter(left -> TableTablets.hasAbsorbed(lost, left.getTablet()))
                         .forEach(left ->
                                 table.abandoned.putIfAbsent(left.getTablet().getTabletId(), 0L));
                 directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
@@ -51,27 +49,39 @@ final class Forces {
 
     /**
      * A survivor from before a merge lacks the absorbed keys, which go on from what is left of the tablets that had them. Any other
-     * keys that no tablet has now are listed as lost, such as those of a child that an earlier force gave up.
+     * keys that no tablet has now are listed as lost. Both hold for the keys of the children that are given up with the tablet too.
      */
-    private void coverOtherKeys(TabletDescriptor lost, ControlCommand.ForceTablet command) {
+    private void succeed(TabletEntry lost, ControlCommand.ForceTablet command, long holderId) {
         TabletDescriptor held = command.getSurvivor().getTablet();
-        TableTablets table = directory.table(lost.getTableId()).orElseThrow();
+        TableTablets table = directory.table(lost.getTablet().getTableId()).orElseThrow();
         List<TabletDescriptor> successors = new ArrayList<>(List.of(held));
-        boolean predatesMerge = held.getGrownVersion() < lost.getGrownVersion();
-        for (ControlCommand.Survivor absorbed : command.getAbsorbedList()) {
-            KeyRange keys = Messages.range(absorbed.getTablet().getKeys());
-            if (predatesMerge
-                    && successors.stream()
-                            .noneMatch(other -> Messages.range(other.getKeys()).overlaps(keys))) {
-                directory.succeed(directory.addLost(lost, keys.start(), store.nextId()), absorbed, store.nextId());
-                successors.add(absorbed.getTablet());
+        List<TabletDescriptor> givenUp = new ArrayList<>(List.of(lost.getTablet()));
+        givenUp.addAll(table.coveredBy(held));
+        directory.succeed(lost, command.getSurvivor(), holderId);
+        // Each successor may give up more children.
+        for (int i = 0; i < givenUp.size(); i++) {
+            TabletDescriptor owner = givenUp.get(i);
+            for (ControlCommand.Survivor absorbed : command.getAbsorbedList()) {
+                KeyRange keys = Messages.range(absorbed.getTablet().getKeys());
+                if (held.getGrownVersion() < owner.getGrownVersion()
+                        && TableTablets.hasAbsorbed(/* tablet= */ owner, /* other= */ absorbed.getTablet())
+                        && !table.byStart.containsKey(keys.start())
+                        && successors.stream()
+                                .noneMatch(
+                                        other -> Messages.range(other.getKeys()).overlaps(keys))) {
+                    givenUp.addAll(table.coveredBy(absorbed.getTablet()));
+                    directory.succeed(directory.addLost(owner, keys.start(), store.nextId()), absorbed, store.nextId());
+                    successors.add(absorbed.getTablet());
+                }
             }
         }
         successors.stream()
                 .filter(table::isFollowedByGap)
                 .map(successor -> Key.from(successor.getKeys().getEnd()))
-                .filter(Messages.range(lost.getKeys())::contains)
-                .forEach(start -> directory.addLost(lost, start, store.nextId()));
+                .forEach(start -> givenUp.stream()
+                        .filter(owner -> Messages.range(owner.getKeys()).contains(start))
+                        .findFirst()
+                        .ifPresent(owner -> directory.addLost(owner, start, store.nextId())));
     }
 
     /** Gives up tablets that a forgotten history made, or gave up. */

@@ -230,6 +230,51 @@ class MergesTest {
         scene.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {MIDDLE - 5, MIDDLE + 5})
+    void aChildWhoseRowsAreInReplicasFromBeforeAMergeCannotBeForcedEmpty(long splitKey) {
+        Map<SimulatedNode, SimulatedNode.Backup> backups = backUp(NodeRole.TABLET);
+        scene.merge(MIDDLE);
+        scene.split(splitKey);
+        scene.runSeconds(3);
+        restore(backups);
+        scene.cluster.await("its state", () -> scene.tablet(0).getDetail().contains("gone back in time"));
+        String call = "force_tablet(" + scene.tablet(0).getRoute().getTabletId() + ", accept_data_loss => true)";
+
+        assertThatThrownBy(() -> scene.force(splitKey, true)).hasMessageContaining("before their split");
+        assertThat(scene.tablet(splitKey).getDetail()).endsWith(call);
+        scene.force(0, false);
+
+        awaitWhole();
+        assertThat(scene.cluster.tablets()).hasSize(2);
+        scene.finish();
+    }
+
+    @Test
+    void keysOfAChildThatIsGivenUpAreListedIfNoReplicaHasThem() {
+        SimulatedNode survivor = scene.replicas(0).stream()
+                .filter(node -> !scene.replicas(MIDDLE).contains(node))
+                .findFirst()
+                .orElseThrow();
+        List<SimulatedNode> left = scene.replicas(0);
+        Map<SimulatedNode, SimulatedNode.Backup> backups = backUp(NodeRole.TABLET);
+        scene.merge(MIDDLE);
+        scene.split(MIDDLE - 5);
+        scene.runSeconds(3);
+        left.forEach(SimulatedNode::wipe);
+        survivor.restore(requireNonNull(backups.get(survivor)));
+        scene.runSeconds(5);
+        assertThatThrownBy(() -> scene.force(MIDDLE, true)).hasMessageContaining("before their split");
+
+        scene.force(0, false);
+
+        assertThat(scene.tablet(MIDDLE).getDetail()).contains("accept_empty");
+        scene.force(MIDDLE, true);
+        awaitWhole();
+        scene.workload.startOver();
+        scene.finish();
+    }
+
     @Test
     void keysWhoseAbsorbedTabletIsGoneWaitForAForceThatAcceptsThat() {
         List<SimulatedNode> left = scene.replicas(0);
