@@ -104,6 +104,12 @@ public final class VirtualNetwork {
         release(_ -> true);
     }
 
+    /** Stops holding, and drops what was held. */
+    public void loseHeld() {
+        held.clear();
+        release();
+    }
+
     /** Sends on the held packets that match, and goes on holding. */
     public void release(Predicate<Packet> which) {
         for (Iterator<Held> each = held.iterator(); each.hasNext(); ) {

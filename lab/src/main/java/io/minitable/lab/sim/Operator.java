@@ -6,6 +6,7 @@ import io.minitable.core.Rate;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,8 @@ final class Operator {
                 drain(Faults.any(cluster.nodes(random.nextBoolean() ? NodeRole.TABLET : NodeRole.SAMPLE), random)
                         .name());
             case 12 -> give("audit", cluster.samples().audit(TABLE));
-            case 13, 14, 15 -> merge(key, false);
+            case 13, 14 -> merge(key, false);
+            case 15 -> mergeWhileSegmentsAreLost(key);
             case 16 -> merge(key, true);
             default -> changeScratchTable(rate);
         };
@@ -107,6 +109,19 @@ final class Operator {
         String given = give("create sample " + rate + " while commits stall", control.createSample(TABLE, rate));
         world.runFor(Duration.ofMillis(400));
         world.network().release();
+        return given;
+    }
+
+    /** Samples then need changes from before the merge, which only the merged tablet can still give. */
+    private String mergeWhileSegmentsAreLost(Key key) {
+        World world = cluster.world();
+        world.network()
+                .hold(packet -> packet.method().equals(ForwardMethods.DELIVER)
+                        || packet.method().equals(ForwardMethods.CATCH_UP));
+        world.runFor(Duration.ofMillis(300));
+        String given = merge(key, false) + " while segments are lost";
+        world.runFor(Duration.ofMillis(700));
+        world.network().loseHeld();
         return given;
     }
 
