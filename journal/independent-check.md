@@ -1,7 +1,10 @@
 # The independent check
 
-The check was made seven times, each time by a model that had written none of the product. It read the design, the interface and
+The check was made eight times, each time by a model that had written none of the product. It read the design, the interface and
 `docs/`, listed what they promise, and tested that on real local clusters. The third check was short: it ran the record and reviewed four commits.
+
+**[The eighth check](#the-eighth-check), on `eb8409f4` and `84d415d6`, saw no silent loss or drift.** On earlier commits it found a force that left
+keys without a tablet, and watermarks that fell. Both are mended.
 
 **[The seventh check](#the-seventh-check), on `27c187bf`, saw no silent loss, drift or wrong answer in recovery.** It found that
 sample servers can take far more memory than their settings say. The sections after it describe the first six checks.
@@ -18,6 +21,60 @@ A check of this size is unlikely to meet so rare a fault.
 The earlier checks did find breaks, which are kept below. The second found two ways to lose a write, a stale answer that passed for fresh, and
 a node that never became healthy. The third found that one of those fixes was incomplete, and a later review found another lost write. All have fixes.
 Those marked **by the checker** have tests, but only `cbee992` and `273bf7b` have been reviewed by another model.
+
+## The eighth check
+
+It tested what came after `da31aeb2`: the own Raft core, idle tablets, merges, relays, copies of sample replicas, the new order of writes, backups and
+`ALTER TABLE`. The promises were those of [guarantees.md](../docs/guarantees.md), [recovery.md](../docs/recovery.md) and [writes.md](../docs/writes.md).
+The recorder and judge were throwaway scripts, on real processes with three to five tablet servers.
+
+Writers sent single and prepared statements, batches in both orders, statements of many rows, deletes and increments. One table was busy, and another had ten
+tablets that were mostly idle. Apart from the counters each key had one writer, and each write a value of its own. The judge compared every row of every read of a
+100% or 10% sample, exact query, `REPEATABLE READ` block and restored backup with that record. It also checked ages, the order of watermarks and of a
+connection's timestamps, and that refused writes never showed. It caught a missing row, a wrong watermark and a short age that were planted in a record.
+
+All the while, operators split, merged and moved tablets, split and merged shards, took backups, and added, renamed and dropped a column.
+Sample servers folded every second or two. Most runs slowed their copies to 48 kB a second, so that faults would meet them. Many copies then timed out, and
+the next donor or the source took over.
+
+| runs | faults | result |
+| --- | --- | --- |
+| Ordinary: 39 faults on `eb8409f4`, 22 on `84d415d6` | Kills, pauses and emptied disks of leaders during splits and merges. An old leader that resumes while the others are paused. A sample server emptied, and another stopped while it fills. Old disks. Kills of whole roles, and of everything. Cuts of one node, of a minority with its clients, and of random links, also one way. One run had 120 MB of rows. | 328,067 acknowledged row writes, 46,891 increments, 14,780 sample reads, 750 exact reads of a table, 52,195 reads by key, 508 checks of a column and 24 restores agreed, through 898 splits and 823 merges. |
+| Disasters: 14 on `eb8409f4`, 14 on `84d415d6`, with writers running | Tablet servers rolled back across merges and splits: all, two, to different moments, with the controllers, or with old or empty sample disks. Two emptied disks. Flipped bits in every log. Forces of a lagging survivor, of paused replicas, and across a cut. Controllers rolled back, or forced while the lost ones return unwiped. | Of 40,529 acknowledged inserts 7,459 were lost, each within `minitable.lost_writes`, a force's notice or a salvaged file. None of 4,242 sample reads was wrong, or mixed two histories. Samples ended equal to the source. |
+| Folders of `162becc`, opened by `eb8409f4` | A kill and a clean stop under load and splits, then merges and a kill of everything. | Every row agreed with the record, as did 18,181 rows of nine types in the source and a sample. |
+
+Before that, 84 ordinary faults, 28 disasters and two upgrades were judged on commits from `58b6643a` to `a4a95d25`. Those and the runs that did not end found these:
+
+| finding | outcome |
+| --- | --- |
+| Tablet servers went back to before a merge and a later split. The status advised `accept_empty` for the child, whose rows were all on running servers, and the call was accepted. Some keys then had no tablet, and no command brought them back. The guard asked whether the old parent enclosed the child, and after a merge it only overlaps. | Mended in `84d415d6`. Its script passes at three split keys, and so do 14 disasters in which the operator typed every advised call at once. |
+| After all controllers were restored or forced, four reads got a watermark 2 to 5 s below one that another connection had seen. | Mended in `eb8409f4`, after which six such disasters showed none. `guarantees.md` lists what remains. |
+| A gateway that is cut off with a forced tablet's old replicas answers exact queries from them. The manual named only its writes. | It cannot know of the force, so this is now listed. The last run left that gateway's 19 queries unjudged. |
+
+Some runs stopped on mistakes in the scripts, and are not counted. Two emptied controllers that had rightly rejoined, and two met ports that outgoing connections had
+taken. In two more, a folder was not empty just after its server had been killed and the folder deleted. An engine worker that was still starting is the suspect. It did not recur in the two reruns.
+
+### The changed tests
+
+Every hunk that removed a line from a test or from the simulator between `da31aeb2` and `844f82ec` was read.
+
+| test | verdict |
+| --- | --- |
+| `BadMachineTest`, the slow disk | **Weaker.** An idle tablet no longer waits for its leader's disk, so the test had added writes, but they ended 8 s before it looked at ages. They now go on to the end. It passes, and fails with balancing off. |
+| `ConsensusTest`, deleted | It tested that MicroRaft swallowed no error. `Host` now halts on any error in a received batch. |
+| The simulator's excuses | A rollback is excused only for keys with no surviving replica, which is narrower. A force also excuses the keys that the tablet gained while it waited, which its notice names. |
+| The simulator's operator | It forces only what the status advises, and waits 1.5 s for a whole cluster where it waited 4.5 s. That excuses no more losses. |
+| `PlantedBug` | One bug moved with its code. One that was added and removed within these commits, a frozen tablet that goes on, is hidden by a second guard. |
+| `ScaleRunTest` | The same limits, measured over a longer time. |
+| `SameAsPostgresTest`, `refused.sql`, `WritesTest` | Some refusals became answers. Other cases take the refusals' places, but for the shared limit on large values, which is gone. One series there shrank from 400,000 to 120,000 rows. |
+| `EvaluatorTest` | One case lost its `ORDER BY`, since large sorts now go to the engine. |
+| The rest | As strict, or stricter. They follow new message formats and interfaces. |
+
+### Not tried
+
+The Java client, `TRUNCATE` and `DROP` under faults, forgotten tables, the loss of unsynced writes, memory snapshots, wrong or leaping dates, full disks, TLS, S3,
+damaged sample files, and aggregates other than a group for each key. Samples had under 20,000 rows, and most sequences ran once. A force whose notice says that
+its replica predates a merge excused every earlier write to its keys. In two runs on a busy machine, most exact queries met their own timeout of 0.7 s.
 
 ## The seventh check
 
