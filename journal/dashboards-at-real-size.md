@@ -45,10 +45,24 @@ on the 100% sample, with a limit of 4 s.
 - The tail is merging, not scanning. Ranking by an average, distinct counts for each of many groups, and a join of two large sets of groups all bring
   up to millions of groups or values to one thread.
 
+## After the work on the tail
+
+[shard-tail.md](shard-tail.md) and [many-groups.md](many-groups.md) have the changes. These are single runs at full size with 300 analysts. The second row's "first minute" followed the load, with no restart.
+
+| commit | steady p50; p99 | first minute p99 | 1,200 analysts p99 | burst, last panel |
+| --- | --- | --- | --- | --- |
+| 73e3e679: eviction by what is saved, faster kernels | 93 ms; 2.0 s | 18 s | 8.0 s | 21 s |
+| 34e4cb0c: parallel merges, rounds for ratios | 69 ms; 668 ms | 4.2 s | | |
+| eb8409f4 | 78 ms; 807 ms, the middle of three | 3.1 s | 786 ms | 8.6 s |
+
+1,200 analysts had the same p99 as 300, so the steady tail is the latency of a few panels and not a lack of CPU: the sample servers used 1.2 cores of 8.
+An idle cluster answered a repeated panel of the 1% sample in 17 ms, of which the shards took 3.5. Most of the rest is the watermark, which costs two round trips.
+
 ## What to try next
 
-1. Parallel merges of value sets and of large group tables, and columnar pages to the gateway.
-2. Rounds for ranking by an average under `HAVING`, and reuse for joins whose side moves with the watermark.
-3. Warm the kernels and the derived columns at start: the first minute's p99 is five times the steady one.
-4. The comparison that the design asked for, with the old store after its cheap gaps were closed, was not made. `25d7350e` is the last commit
-   with the DuckDB store under typed plans.
+1. Heavy neighbours: twelve heavy sessions of the same user took the others' p99 to 11 s. Even the 1% sample had waits of 6 s. Not profiled.
+2. The gateway: it keeps no plans, shares no answer between panels in flight, and starts cold. A repeat costs it more than both shards.
+3. Columnar pages, and merges on a shard that are partitioned by hash.
+4. From the third corpus: groups of groups, quotients across a join, paths into unique `jsonb`, and regular expressions on free text.
+5. The comparison that the design asked for, with the old store after its cheap gaps were closed, was not made. `25d7350e` is the last commit
+   with the DuckDB store under typed plans. Nor have old and new been timed alternately.

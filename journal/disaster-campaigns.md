@@ -73,3 +73,18 @@ The seventh, 12081878, needed no disaster. A full disk refused a write, the tabl
 later the network repeated the refused request, and it was applied. The rule that a request names those given up had covered only writes in doubt; it now covers every failed one.
 
 Each change had passed 2,000 to 5,000 seeds by itself. At one failure in 2,500, that is not enough to see a fault.
+
+## 100,000 seeds at eb8409f4
+
+Of the seeds from 14,000,000, eight failed. None was a wrong answer or an unreported loss. None is mended, and only one is traced.
+
+| seeds | what |
+| --- | --- |
+| 14062191, 14088859 | After `force_tablets`, the keys from some key on "are in a tablet that no leader has reported", and a server stays unhealthy. 84d415d6 came later and mends a case like it, but was not tried on these. |
+| 14040511 | All three controllers' states were damaged, and the one that was forced had a log that ended at index 2, before the cluster's id. It drew a new id, and every node halted. It should take the id from its own folder. |
+| 14017392, 14051329 | The operator's first command fails with "they have not accepted this node". In the one that was replayed, no fault had been injected yet. |
+| 14054778 | A tablet waits for a wiped server. No disaster. |
+| 14097612 | Samples did not become fresh, with every node healthy. No disaster. |
+| 14000069 | Watermarks took over 5 s to resume during a lasting cut. |
+
+Seed 37153 of a build just before 161f29d4 reported a loss where nothing was lost, apparently after a tablet was made again. It is not traced.
