@@ -103,3 +103,4 @@ specification that it was built to. None of them is in this repository.
 - [Runs on many machines](real-machines.md)
 - [The speed of the features beside the main job](other-features.md)
 - [What TLS costs](tls-cost.md)
+- [The write path against the first release, on quiet cores](write-path-against-the-release.md)
