@@ -51,6 +51,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
     private final Environment environment;
+    private final Counter corruptions;
     private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Store store;
@@ -70,6 +71,9 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
         this.environment = environment;
+        this.corruptions = Counter.builder("minitable.tablet.store.corruptions")
+                .description("Times that a checksum failed and the store was rebuilt")
+                .register(environment.meters());
         this.clock = clock;
         this.keeper = keeper;
         this.store = keeper.store();
@@ -334,10 +338,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
      */
     public void rebuildAll(ReplicationHost<List<WriteResult>> host) {
         LOG.error("A checksum failed in the tablet store; fetching its {} replicas from other nodes", byId.size());
-        Counter.builder("minitable.tablet.store.corruptions")
-                .description("Times that a checksum failed and the store was rebuilt")
-                .register(environment.meters())
-                .increment();
+        corruptions.increment();
         List<Replica> lost = List.copyOf(byId.values());
         lost.forEach(this::retire);
         incoming.clear();
