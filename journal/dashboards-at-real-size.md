@@ -55,6 +55,8 @@ on the 100% sample, with a limit of 4 s.
 | 34e4cb0c: parallel merges, rounds for ratios | 69 ms; 668 ms | 4.2 s | | |
 | eb8409f4 | 78 ms; 807 ms, the middle of three | 3.1 s | 786 ms | 8.6 s |
 
+PostgreSQL confirmed all 100 panels at that size twice: in the steady run of 34e4cb0c, and in the run of eb8409f4 in which shards split.
+
 1,200 analysts had the same p99 as 300, so the steady tail is the latency of a few panels and not a lack of CPU: the sample servers used 1.2 cores of 8.
 An idle cluster answered a repeated panel of the 1% sample in 17 ms, of which the shards took 3.5. Most of the rest is the watermark, which costs two round trips.
 
