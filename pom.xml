@@ -11,6 +11,7 @@
 
   <!-- Each module depends only on those above it. -->
   <modules>
+    <module>testing</module>
     <module>core</module>
     <module>protocol</module>
     <module>rpc</module>
@@ -59,6 +60,12 @@
         <version>5.14.5</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.minitable</groupId>

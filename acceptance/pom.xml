@@ -24,5 +24,9 @@
       <version>3.21.10</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,10 @@
       <groupId>io.minitable</groupId>
       <artifactId>minitable-simulation</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -59,5 +59,9 @@
       <artifactId>minitable-simulation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>
