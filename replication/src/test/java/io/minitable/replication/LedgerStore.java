@@ -18,6 +18,7 @@ final class LedgerStore implements StateStore<Long> {
     final Worker worker;
     final History history;
     boolean backlogged;
+    boolean flushes = true;
     int chunkCount = 3;
     int chunksGiven;
     int chunksStored;
@@ -55,6 +56,9 @@ final class LedgerStore implements StateStore<Long> {
 
     @Override
     public CompletableFuture<Void> flush() {
+        if (!flushes) {
+ return new CompletableFuture<>();
+}
         Map<Long, Stored> now = new TreeMap<>();
         ledgers.forEach((groupId, ledger) ->
                 now.put(groupId, new Stored(ledger.state, ledger.founders().orElse(null))));

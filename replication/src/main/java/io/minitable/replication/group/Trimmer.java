@@ -18,7 +18,7 @@ final class Trimmer<R> {
     private final Surroundings surroundings;
     private final Flusher<R> flusher;
     private final Collection<GroupLog> logs;
-    private final Function<Long, @Nullable Replica<R>> replicas;
+    private final Map<Long, Replica<R>> replicas;
     private final Runnable onRelocation;
     private int trimmedSegment;
     private boolean relocating;
@@ -27,7 +27,7 @@ final class Trimmer<R> {
             Surroundings surroundings,
             Flusher<R> flusher,
             Collection<GroupLog> logs,
-            Function<Long, @Nullable Replica<R>> replicas,
+            Map<Long, Replica<R>> replicas,
             Runnable onRelocation) {
         this.surroundings = surroundings;
         this.flusher = flusher;
@@ -86,12 +86,10 @@ final class Trimmer<R> {
         long oldIndex = log.lastIndexBefore(cut);
         long index = Math.min(
                 Math.min(oldIndex, log.commitIndex()), claimedIndex < log.baseIndex() ? Long.MAX_VALUE : claimedIndex);
-        Replica<R> replica = replicas.apply(log.groupId());
-        if (replica == null) {
-            index = 0;
-        } else if (replica.applier().hasState() || !pressed) {
-            // A replica without state may yet get it from its parent's split. When pressed, it takes a snapshot
-            // instead.
+        Replica<R> replica = replicas.get(log.groupId());
+boolean awaitsParent = replica != null && mayAwaitItsParent(replica);
+if (replica == null || awaitsParent) { index = 0; } else if (replica.applier().hasState() || !pressed) {
+// Any other replica without state takes a snapshot, so when the log is pressed it need not keep its entries.
             Applier<R> applier = replica.applier();
             if (applier.flushedIndex() < Math.min(index, applier.appliedIndex()) && !flusher.isBusy()) {
                 var _ = flusher.flush().thenRun(() -> trimmedSegment = 0);
@@ -99,10 +97,26 @@ final class Trimmer<R> {
             index = Math.min(index, applier.flushedIndex());
         }
         log.trim(index, cut);
-        if (oldIndex > log.commitIndex() && log.baseIndex() == log.commitIndex() && !relocating) {
+        boolean isStuck = awaitsParent ? isWorthMoving(log) : oldIndex > log.commitIndex() && log.baseIndex() == log.commitIndex();
+if (isStuck && !relocating) {
             relocating = true;
             onRelocation.run();
             log.relocate(this::relocated);
         }
     }
+
+/**
+ * A split's child that was not flushed before a crash gets its state back when its parent applies the split again. The same
+ * may hold on every other node, so no snapshot can stand in for its log.
+ */
+private boolean mayAwaitItsParent(Replica<R> replica) {
+return !replica.applier().hasState() && replica.log().baseIndex() == Applier.FIRST_INDEX
+ && replicas.values().stream().anyMatch(Replica::isReplaying);
+}
+
+/** The copies pass through the heap, and take space before they free any. */
+private boolean isWorthMoving(GroupLog log) {
+SharedLog shared = surroundings.sharedLog();
+return !shared.isDiskFull() && log.sizeBytes() <= shared.limits().cacheBytes();
+}
 }

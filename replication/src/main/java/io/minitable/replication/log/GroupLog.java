@@ -158,7 +158,10 @@ public final class GroupLog implements RaftLog {
         return base.getLeaptFromIndex();
     }
 
-    public long cachedBytes() {
+    /** What its entries take in the shared log. */
+public long sizeBytes() { return entries.stream().mapToLong(entry -> entry.sizeBytes).sum(); }
+
+public long cachedBytes() {
         return cachedBytes;
     }
 
