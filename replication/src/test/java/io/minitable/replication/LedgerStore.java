@@ -57,8 +57,8 @@ final class LedgerStore implements StateStore<Long> {
     @Override
     public CompletableFuture<Void> flush() {
         if (!flushes) {
- return new CompletableFuture<>();
-}
+            return new CompletableFuture<>();
+        }
         Map<Long, Stored> now = new TreeMap<>();
         ledgers.forEach((groupId, ledger) ->
                 now.put(groupId, new Stored(ledger.state, ledger.founders().orElse(null))));

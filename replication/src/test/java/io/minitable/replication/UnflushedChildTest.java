@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** After a crash, a split's child that was never flushed has only its log, until its parent applies the split again. */
@@ -28,7 +27,8 @@ class UnflushedChildTest {
     }
 
     @Test
-    void itsLogIsKeptThoughTheDisksAreFull() { splitAndWriteWithoutAFlush(300);
+    void itsLogIsKeptThoughTheDisksAreFull() {
+        splitAndWriteWithoutAFlush(300);
         for (TestNode node : nodes) {
             node.disk.setFreeBytes(200L << 20);
             node.restart();
@@ -44,18 +44,18 @@ class UnflushedChildTest {
     @Test
     void itsLogMovesAlongWhileTheParentCannotCommit() {
         splitAndWriteWithoutAFlush(5);
-nodes.forEach(node -> world.network().isolate(node.self.getAddress()));
-nodes.forEach(TestNode::restart);
+        nodes.forEach(node -> world.network().isolate(node.self.getAddress()));
+        nodes.forEach(TestNode::restart);
 
-for (TestNode node : nodes) {
-long busyGroup = OTHER + nodes.indexOf(node);
-groups.create(node, busyGroup, List.of(node));
-groups.write(busyGroup, 5000);
-assertThat(node.disk.list()).hasSizeLessThan(16);
-}
+        for (TestNode node : nodes) {
+            long busyGroup = OTHER + nodes.indexOf(node);
+            groups.create(node, busyGroup, List.of(node));
+            groups.write(busyGroup, 5000);
+            assertThat(node.disk.list()).hasSizeLessThan(16);
+        }
 
-assertThat(nodes).anyMatch(node -> node.store.state(CHILD).isEmpty());
-world.network().heal();
+        assertThat(nodes).anyMatch(node -> node.store.state(CHILD).isEmpty());
+        world.network().heal();
         assertTheChildHasItsWrites();
     }
 

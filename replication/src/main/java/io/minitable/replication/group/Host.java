@@ -112,8 +112,8 @@ public final class Host<R> implements ReplicationHost<R> {
             closingListener.run();
         });
         this.sources = new Sources(surroundings, replicas::get);
-        this.trimmer = new Trimmer<>(
-                surroundings, flusher, logs.values(), replicas, () -> count(Event.ENTRIES_RELOCATED));
+        this.trimmer =
+                new Trimmer<>(surroundings, flusher, logs.values(), replicas, () -> count(Event.ENTRIES_RELOCATED));
         this.tickInterval = environment.settings().duration("replication.tick", Duration.ofMillis(50));
         // Nodes that tick in step would stand for election together, and split the vote.
         environment

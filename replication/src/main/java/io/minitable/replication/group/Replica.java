@@ -36,7 +36,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
     private final Applier<R> applier;
     private final Stages<R> stages;
     private final CatchUp<R> catchUp;
-private final long recoveredIndex;
+    private final long recoveredIndex;
     private Incarnation incarnation;
     private @Nullable View announced;
 
@@ -49,7 +49,7 @@ private final long recoveredIndex;
         this.host = host;
         this.surroundings = host.surroundings;
         this.log = log;
-this.recoveredIndex = log.lastIndex();
+        this.recoveredIndex = log.lastIndex();
         this.incarnation = new Incarnation(surroundings, host.peers, log);
         if (isUntouched()) {
             incarnation.countAsFirstIf(() -> host.isNew(id()));
@@ -388,11 +388,13 @@ this.recoveredIndex = log.lastIndex();
     }
 
     /** Whether its machine has yet to apply entries that it may have applied before this start. */
-boolean isReplaying() {
-return applier.hasState() && (appliedIndex() < Math.min(recoveredIndex, log.lastIndex()) || log.damage().exists());
-}
+    boolean isReplaying() {
+        return applier.hasState()
+                && (appliedIndex() < Math.min(recoveredIndex, log.lastIndex())
+                        || log.damage().exists());
+    }
 
-/** Whether the group has no other member. */
+    /** Whether the group has no other member. */
     boolean isAlone() {
         return Members.all(log.effectiveMembers()).size() == 1;
     }

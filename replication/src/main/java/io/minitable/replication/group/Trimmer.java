@@ -6,8 +6,6 @@ import io.minitable.replication.log.LogLimits;
 import io.minitable.replication.log.SharedLog;
 import java.util.Collection;
 import java.util.Map;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,9 +85,12 @@ final class Trimmer<R> {
         long index = Math.min(
                 Math.min(oldIndex, log.commitIndex()), claimedIndex < log.baseIndex() ? Long.MAX_VALUE : claimedIndex);
         Replica<R> replica = replicas.get(log.groupId());
-boolean awaitsParent = replica != null && mayAwaitItsParent(replica);
-if (replica == null || awaitsParent) { index = 0; } else if (replica.applier().hasState() || !pressed) {
-// Any other replica without state takes a snapshot, so when the log is pressed it need not keep its entries.
+        boolean awaitsParent = replica != null && mayAwaitItsParent(replica);
+        if (replica == null || awaitsParent) {
+            index = 0;
+        } else if (replica.applier().hasState() || !pressed) {
+            // Any other replica without state takes a snapshot, so when the log is pressed it need not keep its
+            // entries.
             Applier<R> applier = replica.applier();
             if (applier.flushedIndex() < Math.min(index, applier.appliedIndex()) && !flusher.isBusy()) {
                 var _ = flusher.flush().thenRun(() -> trimmedSegment = 0);
@@ -97,26 +98,29 @@ if (replica == null || awaitsParent) { index = 0; } else if (replica.applier().h
             index = Math.min(index, applier.flushedIndex());
         }
         log.trim(index, cut);
-        boolean isStuck = awaitsParent ? isWorthMoving(log) : oldIndex > log.commitIndex() && log.baseIndex() == log.commitIndex();
-if (isStuck && !relocating) {
+        boolean isStuck = awaitsParent
+                ? isWorthMoving(log)
+                : oldIndex > log.commitIndex() && log.baseIndex() == log.commitIndex();
+        if (isStuck && !relocating) {
             relocating = true;
             onRelocation.run();
             log.relocate(this::relocated);
         }
     }
 
-/**
- * A split's child that was not flushed before a crash gets its state back when its parent applies the split again. The same
- * may hold on every other node, so no snapshot can stand in for its log.
- */
-private boolean mayAwaitItsParent(Replica<R> replica) {
-return !replica.applier().hasState() && replica.log().baseIndex() == Applier.FIRST_INDEX
- && replicas.values().stream().anyMatch(Replica::isReplaying);
-}
+    /**
+     * A split's child that was not flushed before a crash gets its state back when its parent applies the split again. The same
+     * may hold on every other node, so no snapshot can stand in for its log.
+     */
+    private boolean mayAwaitItsParent(Replica<R> replica) {
+        return !replica.applier().hasState()
+                && replica.log().baseIndex() == Applier.FIRST_INDEX
+                && replicas.values().stream().anyMatch(Replica::isReplaying);
+    }
 
-/** The copies pass through the heap, and take space before they free any. */
-private boolean isWorthMoving(GroupLog log) {
-SharedLog shared = surroundings.sharedLog();
-return !shared.isDiskFull() && log.sizeBytes() <= shared.limits().cacheBytes();
-}
+    /** The copies pass through the heap, and take space before they free any. */
+    private boolean isWorthMoving(GroupLog log) {
+        SharedLog shared = surroundings.sharedLog();
+        return !shared.isDiskFull() && log.sizeBytes() <= shared.limits().cacheBytes();
+    }
 }

@@ -159,9 +159,11 @@ public final class GroupLog implements RaftLog {
     }
 
     /** What its entries take in the shared log. */
-public long sizeBytes() { return entries.stream().mapToLong(entry -> entry.sizeBytes).sum(); }
+    public long sizeBytes() {
+        return entries.stream().mapToLong(entry -> entry.sizeBytes).sum();
+    }
 
-public long cachedBytes() {
+    public long cachedBytes() {
         return cachedBytes;
     }
 

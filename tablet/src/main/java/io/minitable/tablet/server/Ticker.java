@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -170,8 +171,12 @@ public final class Ticker {
                 || (chores && replica.tablet().hasExpiredClients(tickMicros))) {
             TabletCommand.Builder command = TabletCommand.newBuilder();
             capture.ifPresent(command::setCapture);
-            checkedCatalogVersion = capture.isPresent() ? -1 : checkedCatalogVersion;
-            replica.proposer().command(command).thenRun(this::closeSoon);
+            CompletableFuture<Void> applied = replica.proposer().command(command);
+            applied.thenRun(this::closeSoon);
+            if (capture.isPresent()) {
+                // A check meanwhile sees the threshold from before this entry, whatever the catalog has come to want.
+                applied.whenComplete((_, _) -> checkedCatalogVersion = -1);
+            }
         }
         boolean mayRest = replica.proposer().isIdle()
                 && replica.proposer().mayClose(bounds.era())
