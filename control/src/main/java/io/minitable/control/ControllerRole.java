@@ -63,6 +63,8 @@ public final class ControllerRole implements Role {
         leadership.serve(RoutingMethods.DESCRIBE_TABLE, request -> leader.get().describeTable(request));
         leadership.serve(RoutingMethods.LOCATE, request -> leader.get().locate(request));
         leadership.serve(TabletAdminMethods.REPORT, report -> leader.get().report(report));
+        leadership.serve(
+                TabletAdminMethods.CHECK_LEADERS, request -> leader.get().checkLeaders(request));
     }
 
     /** The counts are the leader's. The other controllers show zeros, so that a sum over all of them is right. */

@@ -18,6 +18,7 @@ import io.minitable.tablet.query.TabletQueryService;
 import io.minitable.tablet.replica.Abandonments;
 import io.minitable.tablet.replica.AsideFolder;
 import io.minitable.tablet.replica.ChangeLogTrimmer;
+import io.minitable.tablet.replica.LeaderChecks;
 import io.minitable.tablet.replica.Merger;
 import io.minitable.tablet.replica.Recollections;
 import io.minitable.tablet.replica.Replica;
@@ -121,6 +122,7 @@ public final class TabletRole implements Role {
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
+        new LeaderChecks(environment, cluster, replicas).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
         keeper.watch(() -> replicas.rebuildAll(host), host::flush);
         loads.start();

@@ -5,6 +5,8 @@ import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.CheckLeadersRequest;
+import io.minitable.protocol.CheckLeadersResponse;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
@@ -196,6 +198,10 @@ public final class Leader {
                 .thenApply(_ -> response.toBuilder()
                         .setFirstNewId(term.state().nextId())
                         .build());
+    }
+
+    public CompletableFuture<CheckLeadersResponse> checkLeaders(CheckLeadersRequest request) {
+        return read(() -> new Succession(term.directory(), nodes, tablets).check(request));
     }
 
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {

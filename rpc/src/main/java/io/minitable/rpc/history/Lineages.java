@@ -77,6 +77,14 @@ public final class Lineages {
                 : of(latest(lineage.getBranchesList(), branches), lineage.getLast(), lineage.getIdleMicros());
     }
 
+    /** A plain lineage without its last branches, if no row has changed in them. Nothing is lost if they are. */
+    public static Lineage withoutUnwritten(Lineage lineage, long unchangedSince) {
+        List<Branch> all = lineage.getBranchesList();
+        int written = Math.max(1, (int)
+                all.stream().filter(branch -> branch.getFrom() < unchangedSince).count());
+        return written == all.size() ? lineage : of(all.subList(0, written), entryBefore(all.get(written)));
+    }
+
     /** A lineage that goes on from the known one, with the earlier branches that it has left out. */
     static Lineage extend(Lineage known, Lineage heard) {
         int omitted = known.getBranchesList().indexOf(heard.getBranches(0));

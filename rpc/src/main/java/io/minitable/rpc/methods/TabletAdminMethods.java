@@ -2,6 +2,8 @@ package io.minitable.rpc.methods;
 
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbsorbTabletRequest;
+import io.minitable.protocol.CheckLeadersRequest;
+import io.minitable.protocol.CheckLeadersResponse;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.FreezeTabletRequest;
@@ -51,6 +53,8 @@ public final class TabletAdminMethods {
             Method.live("tablet_admin.abandon", AbandonReplicaRequest.parser(), TabletAdminResponse.parser());
     public static final Method<TabletServerReport, TabletServerReportResponse> REPORT =
             Method.live("tablet_admin.report", TabletServerReport.parser(), TabletServerReportResponse.parser());
+    public static final Method<CheckLeadersRequest, CheckLeadersResponse> CHECK_LEADERS =
+            Method.live("tablet_admin.check_leaders", CheckLeadersRequest.parser(), CheckLeadersResponse.parser());
 
     private TabletAdminMethods() {}
 }

@@ -18,6 +18,9 @@ public interface LocalTablet {
     /** Whether this replica believes that it leads. That says who should send, never what is true. */
     boolean leading();
 
+    /** Whether it leads, and the controllers have said that its keys have not gone on to other servers without it. */
+    boolean isConfirmed();
+
     /** Every write to {@link #range} at or below this timestamp has been applied here. */
     long last();
 

@@ -70,7 +70,7 @@ final class Feed {
     /** Empty if the tablet has left, or has split away from the shard, or does not capture the band yet. */
     Optional<Source> source(LocalTablets tablets) {
         LocalTablet tablet = tablets.find(id.tableId, firstKeys.start());
-        if (tablet == null || tablet.id() != id.tabletId || !tablet.leading()) {
+        if (tablet == null || tablet.id() != id.tabletId || !tablet.isConfirmed()) {
             return Optional.empty();
         }
         OptionalLong completeFrom = tablet.completeFrom(hashes);

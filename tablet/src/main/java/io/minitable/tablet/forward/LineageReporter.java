@@ -62,6 +62,7 @@ final class LineageReporter {
         List<LocalTablet> leading = tablets.leading();
         toldByTablet.keySet().retainAll(leading.stream().map(LocalTablet::id).collect(Collectors.toSet()));
         List<HistoryReport.Tablet> news = leading.stream()
+                .filter(LocalTablet::isConfirmed)
                 .filter(tablet -> !isBranchTold(tablet) || tablet.lastWrite() > told(tablet).last)
                 .sorted(Comparator.comparingLong(tablet -> told(tablet).last))
                 .limit(MAX_TABLETS)

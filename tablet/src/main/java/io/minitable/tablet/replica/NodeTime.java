@@ -12,6 +12,7 @@ public final class NodeTime {
 
     private final ClusterClock clock;
     private LongSupplier floor = () -> 0;
+    private Runnable jumpListener = () -> {};
     private long lowerMicros;
     private long checkedFloor;
     private int jumps;
@@ -25,12 +26,17 @@ public final class NodeTime {
         floor = hostFloor;
     }
 
+    void onJump(Runnable listener) {
+        jumpListener = listener;
+    }
+
     /** Must be called at each tick, or the gap counts as a jump. */
     public ClusterClock.Bounds read() {
         ClusterClock.Bounds now = clock.bounds();
         if (now.lowerMicros() - lowerMicros > JUMP_MICROS) {
             jumps++;
             doubts++;
+            jumpListener.run();
         }
         lowerMicros = now.lowerMicros();
         return now;

@@ -12,6 +12,8 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.history.Lineages;
+import io.minitable.rpc.history.MergedLineages;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.StoredRecollections;
@@ -182,9 +184,13 @@ public final class Recollections {
                 .setTableId(replica.tableId())
                 .setTabletId(replica.id())
                 .setStarted(true)
-                .addWitnessed(WitnessedKeys.newBuilder()
-                        .setKeys(Messages.of(replica.range()))
-                        .setLineage(replica.lineage()))
+                .addAllWitnessed(MergedLineages.pieces(replica.range(), replica.lineage()).stream()
+                        .map(way -> WitnessedKeys.newBuilder()
+                                .setKeys(Messages.of(way.range()))
+                                .setLineage(Lineages.withoutUnwritten(
+                                        way.value(), replica.tablet().unchangedSince()))
+                                .build())
+                        .toList())
                 .setNote("%s had seen a later history in tablet %d"
                         .formatted(environment.self().getName(), replica.id()))
                 .build();

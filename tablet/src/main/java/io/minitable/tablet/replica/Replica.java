@@ -51,6 +51,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private final PinSteps pinSteps;
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
     private @Nullable Prepared prepared;
+    private LeaderChecks.@Nullable Verdict verdict;
     private boolean retired;
     private boolean withdrawn;
 
@@ -157,7 +158,9 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     public NotLeaderException notLeader() {
         return new NotLeaderException(
-                isServing() ? group().leader().map(NodeRef::getAddress).orElse(null) : null);
+                isServing() && !isSuperseded()
+                        ? group().leader().map(NodeRef::getAddress).orElse(null)
+                        : null);
     }
 
     public TabletDescriptor descriptor() {
@@ -309,7 +312,28 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     @Override
     public boolean leading() {
+        return isElected() && !isSuperseded();
+    }
+
+    /** Whether its group has made it the leader, whatever the controllers say of that group's state. */
+    boolean isElected() {
         return isServing() && group().isLeader() && !replicas.isFenced(id());
+    }
+
+    public boolean isSuperseded() {
+        return verdict != null && verdict.superseded() && verdict.term() == group().term();
+    }
+
+    @Override
+    public boolean isConfirmed() {
+        return leading()
+                && verdict != null
+                && verdict.term() == group().term()
+                && verdict.jumps() == replicas.time().jumps();
+    }
+
+    void take(LeaderChecks.Verdict latest) {
+        verdict = latest;
     }
 
     @Override

@@ -31,6 +31,7 @@ import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final Set<Long> fencedIds = new HashSet<>();
     private BiFunction<Replica, Absorption, CompletableFuture<Void>> roomMaker = (_, _) -> Futures.done();
     private @Nullable List<Replica> leading;
-    private Runnable changeListener = () -> {};
+    private final List<Runnable> changeListeners = new ArrayList<>();
     private Consumer<Replica> retirementListener = _ -> {};
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
@@ -86,7 +87,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */
     public void onChange(Runnable listener) {
-        changeListener = listener;
+        changeListeners.add(listener);
     }
 
     /** The listener sees each replica just before its state is destroyed or handed on. */
@@ -111,7 +112,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     void changed() {
         leading = null;
-        changeListener.run();
+        changeListeners.forEach(Runnable::run);
     }
 
     public @Nullable Replica serving(long tabletId) {
@@ -156,6 +157,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
             leading = byId.values().stream().filter(Replica::leading).toList();
         }
         return leading;
+    }
+
+    /** Those that lead, and those that would but are superseded. */
+    public List<Replica> elected() {
+        return byId.values().stream().filter(Replica::isElected).toList();
     }
 
     /** The serving replicas that hold any of the keys, in key order. */

@@ -27,6 +27,7 @@ final class Redirects {
                                 // One that waits for a snapshot may know newer members than its range goes with.
                                 .filter(replica -> replica.tableId() == tableId
                                         && !replica.isFrozen()
+                                        && !replica.isSuperseded()
                                         && replica.group().status().hasState())
                                 .distinct()
                                 .limit(MAX_ROUTES)

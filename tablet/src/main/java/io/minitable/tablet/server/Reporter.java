@@ -137,7 +137,7 @@ public final class Reporter {
 
     private Picture picture() {
         Picture picture = new Picture(new TreeMap<>(), new TreeMap<>());
-        replicas.leading().forEach(replica -> picture.led().put(replica.id(), loads.report(replica)));
+        replicas.elected().forEach(replica -> picture.led().put(replica.id(), loads.report(replica)));
         host.groups().forEach(group -> picture.held().put(group.id(), describe(group)));
         leaderlessSinceNanos.keySet().retainAll(picture.held().keySet());
         return picture;
