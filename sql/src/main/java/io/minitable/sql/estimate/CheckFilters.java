@@ -59,8 +59,9 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         }
         Relation passed =
                 Conditions.filter(picksByOwnEstimate ? ThinGroups.doubtedForEachRow(input, scaling) : input, rewritten);
-        if (Lookups.isByForeignKeys(rows, conditions, reader)) {
-            passed = Lookups.ofManyKeys(passed);
+        Optional<Probe.Test> lookup = Lookups.testOf(rows, conditions, reader, List.of());
+        if (lookup.isPresent()) {
+            passed = Lookups.tested(passed, lookup.get());
         }
         return new Lineage(passed, shape, rows.key(), rows.meanings(), readsSample, rows.support()).given(conditions);
     }

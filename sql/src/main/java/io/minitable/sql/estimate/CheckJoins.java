@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides what a join or a set operation stands for. The hash picks the same keys in every table, so two samples that
@@ -82,6 +83,9 @@ record CheckJoins(Estimator estimator) {
         if (isLateral) {
             estimator.scaling().noteVarying(right.ownColumns());
         }
+        if (isOnKey) {
+            estimator.scaling().noteTogether(left, right);
+        }
         Shape shape = isOnKey ? shapeOnKey(join.kind(), left, right) : shape(join.kind(), left, right);
         RowKey key = isOnKey ? commonKey(join.kind(), left, right) : key(join, conditions, left, right);
         Lineage joined = new Lineage(
@@ -95,11 +99,15 @@ record CheckJoins(Estimator estimator) {
         ScalarReader reader = estimator.reader(joined);
         Read condition = reader.readAnswer(join.condition());
         Relation rows = new Join(join.kind(), left.relation(), right.relation(), condition.scalar());
-        if (!isOnKey && (looksUp(left, right, conditions, reader) || looksUp(right, left, conditions, reader))) {
+        Optional<Probe.Test> lookup = Lookups.testOf(left, conditions, reader, List.of(right))
+                .filter(_ -> join.kind() != JoinKind.LEFT)
+                .or(() -> Lookups.testOf(right, conditions, reader, List.of(left))
+                        .filter(_ -> join.kind() != JoinKind.RIGHT));
+        if (!isOnKey && lookup.isPresent()) {
             if (shape == Shape.PADDED_ROWS) {
                 throw Refusal.KEY_OUTSIDE_SAMPLE.error();
             }
-            rows = Lookups.ofManyKeys(rows);
+            rows = Lookups.tested(rows, lookup.get());
         }
         joined = joined.with(rows);
         if (shape.isGroups() && condition.meaning().kind().compareTo(Kind.RANK) > 0) {
@@ -116,10 +124,6 @@ record CheckJoins(Estimator estimator) {
                 markGroups(joined, right, join.kind().keepsLeft()),
                 left,
                 join.kind().keepsRight());
-    }
-
-    private static boolean looksUp(Lineage rows, Lineage keys, List<Scalar> conditions, ScalarReader reader) {
-        return !keys.readsSample() && Lookups.isByForeignKeys(rows, conditions, reader);
     }
 
     /** Where an outer join finds no group, the group may only be unsampled. */
@@ -240,6 +244,9 @@ record CheckJoins(Estimator estimator) {
                 && left.key().isEquatedWith(right.key(), RowKey.equalities(leftColumns, rightColumns));
         RowKey key = isOnKey ? left.key().projected(renaming).unlabelled() : RowKey.UNKNOWN;
         Shape shape = isOnKey ? Shape.ROWS : shape(operation, left.shape(), right.shape());
+        if (left.shape() == Shape.ROWS && right.shape() == Shape.ROWS) {
+            estimator.scaling().noteTogether(left, right);
+        }
         boolean keepsSupport = operation.operator() == SetOperator.UNION
                 && operation.all()
                 && (left.support() != null || right.support() != null);

@@ -122,7 +122,11 @@ record CheckSubqueries(ScalarReader reader) {
     private Scalar search(Subquery subquery, Lineage inner, boolean isCorrelated) {
         Lineage input = reader.input();
         boolean isList = subquery.kind() == SubqueryKind.ANY;
-        if (inner.shape() == Shape.COMPLETE || inner.shape() == Shape.LEADING_GROUPS || isOnKey(subquery, inner)) {
+        if (isOnKey(subquery, inner)) {
+            scaling().noteTogether(input, inner);
+            return rewritten(subquery, inner);
+        }
+        if (inner.shape() == Shape.COMPLETE || inner.shape() == Shape.LEADING_GROUPS) {
             return rewritten(subquery, inner);
         }
         if (RowPath.isMembership(subquery) && !isCorrelated && input.shape() != Shape.COMPLETE) {

@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
  * @param steps what was done to each aggregate, for {@code EXPLAIN}
  * @param inquiry what the bounds would like to know. Given the answers, the rewrite gives better ones.
  * @param splitScans the scans whose rows a {@link Probe} needs in hash parts
+ * @param sampledTogether the sets of scans whose rows make up one sample, since they meet on their keys or in a {@code UNION ALL}
  */
 public record Estimates(
         Relation relation,
@@ -38,7 +39,8 @@ public record Estimates(
         Set<Caveat> caveats,
         List<String> steps,
         Inquiry inquiry,
-        Set<Scan> splitScans) {
+        Set<Scan> splitScans,
+        Set<Set<Scan>> sampledTogether) {
     /**
      * Rewrites a query in which the scans that pass the test read a sample of this rate, and stand for their tables. A sample
      * of all the rows gets the same plan and the same probes as any other, unless a smaller one would be refused.
@@ -86,7 +88,8 @@ public record Estimates(
                 rate.isWhole() ? Set.of() : scaling.caveats(),
                 rate.isWhole() ? List.of() : scaling.steps(),
                 inquiry,
-                split);
+                split,
+                scaling.sampledTogether());
     }
 
     /**
@@ -98,6 +101,9 @@ public record Estimates(
             throw Refusal.AGGREGATE_OF_PADDING.error();
         }
         Relation rows = result.relation();
+        if (result.shape() == Shape.ROWS || result.shape() == Shape.SELECTION) {
+            Lookups.refuseListing(rows);
+        }
         List<Variable> keys = new ArrayList<>();
         Map<Variable, Boolean> values = new LinkedHashMap<>();
         for (int i = 0; i < columns.size(); i++) {

@@ -106,9 +106,11 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
         if (isLookup) {
             scaling.noteLookup((Scan) filter.input());
         }
-        boolean isOneKey = isLookup
-                || (input.shape() == Shape.ROWS
-                        && outerRows.stream().anyMatch(outer -> input.key().isEquatedWith(outer.key(), conditions)));
+        List<Lineage> withSameKey = outerRows.stream()
+                .filter(outer -> input.shape() == Shape.ROWS && input.key().isEquatedWith(outer.key(), conditions))
+                .toList();
+        withSameKey.forEach(outer -> scaling.noteTogether(input, outer));
+        boolean isOneKey = isLookup || !withSameKey.isEmpty();
         // All the rows of a sampled key are in the sample.
         Lineage rows =
                 isOneKey ? Lineage.complete(input.relation(), input.key()).withMeanings(input.meanings()) : input;

@@ -85,9 +85,7 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
     KeyPart given(List<Scalar> conditions) {
         return merged(new KeyPart(
                 Set.of(),
-                equated(conditions, this::isIdentifiedBy).stream()
-                        .map(Conditions::unwidened)
-                        .collect(toSet())));
+                labelPartners(conditions).stream().map(Conditions::unwidened).collect(toSet())));
     }
 
     KeyPart merged(KeyPart other) {
@@ -109,6 +107,11 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
     /** The expressions that the conditions set equal to a copy of this column. */
     List<Scalar> partners(List<Scalar> conditions) {
         return equated(conditions, this::isHeldBy);
+    }
+
+    /** Those that they set equal to anything that tells its values apart. */
+    List<Scalar> labelPartners(List<Scalar> conditions) {
+        return equated(conditions, this::isIdentifiedBy);
     }
 
     private static List<Scalar> equated(List<Scalar> conditions, Predicate<Scalar> isOwnSide) {

@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.core.Rate;
+import io.minitable.sql.estimate.Probe.Test;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.Trees;
@@ -8,13 +9,19 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Judges conditions that pick sampled rows by their keys. A key outside the sample says nothing about its row. */
 final class Lookups {
+    /** A key of several columns gets the last test that any of them needs. */
+    private static final List<Test> TESTS = List.of(Test.ENOUGH_KEYS, Test.NOT_EMPTY, Test.ENOUGH_KEYS_OF_GROUPS);
+
     private Lookups() {}
 
     /** Whether the conditions name keys that are all sampled. A few keys of which some are not are refused. */
@@ -35,40 +42,100 @@ final class Lookups {
         return sampled == selection.ranges().size();
     }
 
-    /** Whether the conditions set the whole sampled key to exact values from elsewhere, such as a small table. */
-    static boolean isByForeignKeys(Lineage rows, List<Scalar> conditions, ScalarReader reader) {
+    /**
+     * What must be asked of the rows that are found, if the conditions set their whole sampled key to values from elsewhere.
+     *
+     * @param joined the other side, if they are the conditions of a join
+     */
+    static Optional<Test> testOf(Lineage rows, List<Scalar> conditions, ScalarReader reader, List<Lineage> joined) {
+        if (rows.shape() != Shape.ROWS) {
+            return Optional.empty();
+        }
         List<Scalar> equalities = new ArrayList<>();
-        for (Scalar condition : conditions) {
-            if (condition instanceof Subquery list && RowPath.isMembership(list)) {
-                if (!reader.inner(list).readsSample()) {
-                    equalities.addAll(
-                            RowKey.equalities(list.operands(), list.relation().columns()));
-                }
-            } else if (condition instanceof Subquery search
-                    && !reader.inner(search).readsSample()) {
-                Relation _ = Trees.rewrite(search.relation(), operator -> {
-                    if (operator instanceof Filter filter) {
-                        equalities.addAll(Scalars.conjuncts(filter.condition()));
-                    }
-                    return operator;
-                });
-            } else if (!Scalars.contains(
-                            condition,
-                            part -> part instanceof Subquery value
-                                    && reader.inner(value).readsSample())
-                    && !reader.read(condition).meaning().kind().isEstimate()) {
-                equalities.add(condition);
+        for (Test test : TESTS) {
+            conditions.stream()
+                    .filter(condition -> testOf(condition, rows, reader, joined).equals(Optional.of(test)))
+                    .forEach(condition -> equalities.addAll(equalitiesIn(condition)));
+            if (rows.key().isLookedUpBy(equalities, rows.relation().columns())) {
+                return Optional.of(test);
             }
         }
-        return rows.shape() == Shape.ROWS
-                && rows.key().isLookedUpBy(equalities, rows.relation().columns());
+        return Optional.empty();
+    }
+
+    /** There is none if the values are sampled keys themselves. */
+    private static Optional<Test> testOf(Scalar condition, Lineage rows, ScalarReader reader, List<Lineage> joined) {
+        List<Lineage> sources = new ArrayList<>(joined);
+        Scalar _ = Trees.replace(condition, part -> {
+            if (part instanceof Subquery subquery) {
+                sources.add(reader.inner(subquery));
+            }
+            return part;
+        });
+        sources.removeIf(source -> !source.readsSample());
+        if (sources.stream()
+                .anyMatch(source -> source.key().isSampled() && source.key().followsFrom(source.ownColumns()))) {
+            return Optional.empty();
+        }
+        if (sources.stream().anyMatch(source -> hasOwnExtreme(source, condition, rows))) {
+            return Optional.of(Test.NOT_EMPTY);
+        }
+        return Optional.of(
+                sources.stream().anyMatch(Lookups::isRanking) ? Test.ENOUGH_KEYS_OF_GROUPS : Test.ENOUGH_KEYS);
+    }
+
+    /** As in {@code id = (SELECT max(id) …)}, where the sample's own greatest key is found. */
+    private static boolean hasOwnExtreme(Lineage source, Scalar condition, Lineage rows) {
+        boolean isSubquery = Scalars.contains(condition, Subquery.class::isInstance);
+        return source.ownColumns().stream()
+                        .filter(column ->
+                                isSubquery || Trees.variables(condition).contains(column))
+                        .anyMatch(column -> source.meaningOf(column).kind().isExtreme())
+                && !Collections.disjoint(tablesOf(source), tablesOf(rows));
+    }
+
+    private static List<Table> tablesOf(Lineage rows) {
+        return Trees.scans(rows.relation()).stream().map(Scan::table).toList();
+    }
+
+    private static boolean isRanking(Lineage groups) {
+        return groups.shape() == Shape.LEADING_GROUPS
+                || (groups.shape() == Shape.GROUPS
+                        && groups.meanings().values().stream()
+                                .anyMatch(meaning -> meaning.kind().isEstimate()));
+    }
+
+    private static List<Scalar> equalitiesIn(Scalar condition) {
+        List<Scalar> equalities = new ArrayList<>();
+        if (condition instanceof Subquery list && RowPath.isMembership(list)) {
+            return RowKey.equalities(list.operands(), list.relation().columns());
+        } else if (condition instanceof Subquery search) {
+            Relation _ = Trees.rewrite(search.relation(), operator -> {
+                if (operator instanceof Filter filter) {
+                    equalities.addAll(Scalars.conjuncts(filter.condition()));
+                }
+                return operator;
+            });
+            return equalities;
+        }
+        List<Scalar> pair = condition instanceof Call call && call.name().equals("equals any")
+                ? call.arguments()
+                : RowPath.equated(condition);
+        return pair.isEmpty() ? pair : RowKey.equalities(pair.subList(0, 1), pair.subList(1, 2));
     }
 
     /** Many keys may be counted like any other rows, if enough of them are sampled. */
-    static Relation ofManyKeys(Relation found) {
-        if (!Trees.outerVariables(found).isEmpty()) {
+    static Relation tested(Relation found, Test test) {
+        if (test != Test.NOT_EMPTY && !Trees.outerVariables(found).isEmpty()) {
             throw Refusal.KEY_OUTSIDE_SAMPLE.error();
         }
-        return Probe.counting(Probe.Test.ENOUGH_KEYS, found);
+        return Probe.counting(test, found);
+    }
+
+    /** A list of groups would lose those whose keys the other table's sample lacks, however many are left. */
+    static void refuseListing(Relation rows) {
+        if (Probe.allIn(rows).stream().anyMatch(probe -> probe.test() == Test.ENOUGH_KEYS_OF_GROUPS)) {
+            throw Refusal.GROUPS_OUTSIDE_SAMPLE.error();
+        }
     }
 }

@@ -61,7 +61,9 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         /** The same, under a test of stability. */
         NOT_EMPTY_IF_TESTED,
         /** A lookup of many keys found enough of them to be scaled. */
-        ENOUGH_KEYS;
+        ENOUGH_KEYS,
+        /** The same, where the keys are those of groups. The rows that it found may be aggregated, but not listed. */
+        ENOUGH_KEYS_OF_GROUPS;
 
         @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
         private final List<Variant> others;
@@ -168,7 +170,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case STABLE_LISTING -> "the same rows are listed without thin groups";
             case FILLED, FILLED_IF_TESTED -> "few sampled rows are in thin groups";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
-            case ENOUGH_KEYS -> "enough of the keys are sampled";
+            case ENOUGH_KEYS, ENOUGH_KEYS_OF_GROUPS -> "enough of the keys are sampled";
         };
     }
 
@@ -199,7 +201,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);
-            case ENOUGH_KEYS -> Optional.of(Refusal.KEY_OUTSIDE_SAMPLE).filter(_ -> whole.total(0) < ThinGroups.ROWS);
+            case ENOUGH_KEYS, ENOUGH_KEYS_OF_GROUPS ->
+                Optional.of(Refusal.KEY_OUTSIDE_SAMPLE).filter(_ -> whole.total(0) < ThinGroups.ROWS);
             case STABLE_AGGREGATES, STABLE_VALUES, STABLE_LISTING ->
                 new Stability(whole, totals.size(), statistics.size())
                         .judge(summaries.getFirst(), summaries.subList(1, summaries.size() - 1), () -> {

@@ -52,6 +52,9 @@ public enum Refusal {
             "Most matching rows are outside the sample. Join the sampled table to the other one instead"),
     RECURSION("a sample cannot be read in a recursive query", "Read only small tables there"),
     KEY_OUTSIDE_SAMPLE("a key is outside the sample, which cannot tell whether its row exists", "Look up sampled keys"),
+    GROUPS_OUTSIDE_SAMPLE(
+            "groups are looked up by key in a sampled table, whose sample lacks the rows of most of them",
+            "Give that table a 100% sample, so that it is read whole"),
     INDIRECT_LOOKUP(
             "the query picks one key in a way that does not show whether it is in the sample",
             "Compare the table's key columns directly with constants of their types"),

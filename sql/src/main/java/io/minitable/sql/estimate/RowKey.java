@@ -110,7 +110,7 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
     /** Whether the conditions set every column to something from outside the rows, and not all to constants. */
     boolean isLookedUpBy(List<Scalar> conditions, List<Variable> ownColumns) {
         List<List<Scalar>> partners = parts.stream()
-                .map(part -> part.partners(conditions).stream()
+                .map(part -> part.labelPartners(conditions).stream()
                         .filter(partner -> Collections.disjoint(Trees.variables(partner), ownColumns))
                         .toList())
                 .toList();

@@ -102,7 +102,8 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
         return equal;
     }
 
-    private static List<Scalar> equated(Scalar condition) {
+    /** The two operands, if the condition is that they are the same. */
+    static List<Scalar> equated(Scalar condition) {
         if (condition instanceof Call call && call.name().equals("not")) {
             return call.arguments().getFirst() instanceof Call inner
                             && inner.name().equals("is distinct from")

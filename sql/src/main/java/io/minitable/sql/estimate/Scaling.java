@@ -20,6 +20,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The weight of a sampled row in one query, and a record of what was estimated with it. */
 final class Scaling {
@@ -33,6 +35,7 @@ final class Scaling {
     private final IdentityHashMap<Relation, Lineage> lineages = new IdentityHashMap<>();
     private final Set<Variable> supports = new HashSet<>();
     private final Set<Scan> lookups = new HashSet<>();
+    private final Set<Set<Scan>> sampledTogether = new HashSet<>();
     private final Set<Variable> uniform = new HashSet<>();
     private boolean addsTotals;
 
@@ -98,6 +101,29 @@ final class Scaling {
     /** What was last found out about this very relation. */
     Optional<Lineage> lineageOf(Relation relation) {
         return Optional.ofNullable(lineages.get(relation));
+    }
+
+    /** Notes that the rows of the two make up one sample. */
+    void noteTogether(Lineage one, Lineage other) {
+        sampledTogether.add(
+                Stream.of(one, other).flatMap(side -> rowScans(side.relation())).collect(Collectors.toSet()));
+    }
+
+    /** The sampled scans whose rows reach the relation without being aggregated. */
+    private Stream<Scan> rowScans(Relation relation) {
+        if (lineageOf(relation)
+                .filter(known ->
+                        known.shape() == Shape.COMPLETE || known.shape().isGroups())
+                .isPresent()) {
+            return Stream.empty();
+        }
+        return relation instanceof Scan scan
+                ? Stream.of(scan)
+                : relation.inputs().stream().flatMap(this::rowScans);
+    }
+
+    Set<Set<Scan>> sampledTogether() {
+        return Set.copyOf(sampledTogether);
     }
 
     void noteSupport(Variable rowCount) {

@@ -31,29 +31,40 @@ interface Dimensions {
     record Choice(Origins origins, Estimates estimates) {}
 
     /**
-     * Samples that are joined on their keys, or only through their groups, stay samples, which is cheaper. Dimensions are
-     * read whole where the query would otherwise be refused, or might be, and where it takes a single value from one.
+     * Dimensions are read whole. The exception is one whose rows are one sample with a larger table's, as after a join on
+     * their keys. That stays a sample, which is cheaper, unless the query might then be refused or takes a single value from it.
      */
     default Choice choose(Relation query, Origins sampled, Function<Origins, Estimates> estimator) {
         Set<Scan> dimensions = in(query, sampled);
-        Function<Origins, Choice> choice = origins -> new Choice(origins, estimator.apply(origins));
-        if (dimensions.isEmpty()) {
-            return choice.apply(sampled);
+        Function<Set<Scan>, Choice> choice = whole -> {
+            Origins origins = sampled.withDimensions(whole);
+            return new Choice(origins, estimator.apply(origins));
+        };
+        if (dimensions.isEmpty() || sampled.largestRate().isWhole()) {
+            return choice.apply(dimensions);
         }
-        Origins whole = sampled.withDimensions(dimensions);
-        Optional<Choice> asSamples =
-                sampled.largestRate().isWhole() ? Optional.empty() : unlessRefused(() -> choice.apply(sampled));
-        if (asSamples.isEmpty()) {
-            return choice.apply(whole);
+        Optional<Choice> partly = unlessRefused(() -> choice.apply(Set.of()))
+                .map(asSamples -> apart(dimensions, asSamples.estimates.sampledTogether()))
+                .filter(apart -> !apart.equals(dimensions))
+                .flatMap(apart -> unlessRefused(() -> choice.apply(apart)));
+        if (partly.isEmpty()) {
+            return choice.apply(dimensions);
         }
         boolean looksUpValue = Trees.containsScalar(
                 query,
                 scalar -> scalar instanceof Subquery subquery
                         && subquery.kind() == SubqueryKind.SCALAR
                         && !Collections.disjoint(Trees.scans(subquery.relation()), dimensions));
-        return looksUpValue || asSamples.get().estimates.mayRefuse()
-                ? unlessRefused(() -> choice.apply(whole)).orElse(asSamples.get())
-                : asSamples.get();
+        return looksUpValue || partly.get().estimates.mayRefuse()
+                ? unlessRefused(() -> choice.apply(dimensions)).orElse(partly.get())
+                : partly.get();
+    }
+
+    /** The dimensions that share a sample with no table that must be sampled. */
+    private static Set<Scan> apart(Set<Scan> dimensions, Set<Set<Scan>> sampledTogether) {
+        Set<Scan> apart = new HashSet<>(dimensions);
+        sampledTogether.stream().filter(scans -> !dimensions.containsAll(scans)).forEach(apart::removeAll);
+        return apart;
     }
 
     private static Optional<Choice> unlessRefused(Supplier<Choice> choice) {

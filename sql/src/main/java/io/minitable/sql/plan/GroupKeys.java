@@ -27,8 +27,9 @@ public final class GroupKeys {
 
     private GroupKeys() {}
 
+    /** A floating numeric is grouped by all its bits but compared by 15 digits, so no condition can name its groups. */
     static boolean canIdentify(SqlType key) {
-        return PLAIN.contains(key.kind()) || Numbers.isNumber(key);
+        return PLAIN.contains(key.kind()) || (Numbers.isNumber(key) && !key.isFloatingNumeric());
     }
 
     /** Whether Java can group the rows of the result, and can ask for some groups again. */

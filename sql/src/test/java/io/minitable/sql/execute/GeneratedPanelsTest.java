@@ -1,0 +1,191 @@
+package io.minitable.sql.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.HashBand;
+import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded panels on samples, compared with the source. {@code -Dqueries=2000} runs more. */
+class GeneratedPanelsTest {
+    private static final int VISITS = 24_000;
+    private static final int HOSTS = 600;
+
+    /** The first hosts are far larger than the rest, and the very first is the largest. */
+    private static final int LEADERS = 30;
+
+    private static final List<String> TOP_HOSTS = List.of(
+            "SELECT hid, count(*) n FROM visits GROUP BY 1 ORDER BY n DESC LIMIT " + LEADERS,
+            "SELECT hid, sum(qty) n FROM visits GROUP BY 1 ORDER BY n DESC LIMIT 1",
+            "SELECT hid, count(*) n FROM visits GROUP BY 1 HAVING count(*) > 200",
+            "SELECT hid, n FROM (SELECT hid, count(*) n, row_number() OVER (ORDER BY count(*) DESC) r FROM visits GROUP BY 1) g WHERE r <= "
+                    + LEADERS);
+
+    /** Each has only exact columns. {@code #} stands for the top hosts. */
+    private static final List<String> LOOKUPS = List.of(
+            "SELECT hid, country FROM (#) t JOIN hosts USING (hid)",
+            "SELECT hid, country FROM (#) t LEFT JOIN hosts USING (hid)",
+            "SELECT h.hid, country FROM hosts h, (#) t WHERE t.hid = h.hid AND country <> 'c0'",
+            "SELECT h.hid, country FROM hosts h JOIN (#) t ON t.hid::text = h.hid::text",
+            "SELECT h.hid, country FROM hosts h JOIN (#) t ON t.hid IS NOT DISTINCT FROM h.hid",
+            "SELECT hid, max(country) FROM (#) t JOIN hosts USING (hid) GROUP BY 1",
+            "SELECT hid, country FROM hosts WHERE hid IN (SELECT hid FROM (#) t)",
+            "SELECT hid, country FROM hosts WHERE hid = ANY (ARRAY(SELECT hid FROM (#) t))",
+            "SELECT hid, country FROM hosts h WHERE EXISTS (SELECT FROM (#) t WHERE t.hid = h.hid)",
+            "SELECT hid, country FROM hosts WHERE hid = (SELECT hid FROM (#) t ORDER BY n DESC LIMIT 1)",
+            "SELECT hid, (SELECT country FROM hosts h WHERE h.hid = t.hid) FROM (#) t");
+
+    private static final List<String> BESIDE_A_DIMENSION = List.of(
+            "SELECT hid, q FROM (#) t, (SELECT sum(quota) q FROM hosts) d",
+            "SELECT hid, q FROM (#) t JOIN (SELECT hid % 2 k, count(*) q FROM hosts GROUP BY 1) d ON k = hid % 2",
+            "SELECT q FROM visits JOIN notes USING (id), (SELECT sum(quota) q FROM hosts) d GROUP BY 1",
+            "SELECT hid, q FROM (#) t, (SELECT count(*) q FROM hosts a JOIN hosts b USING (hid)) d");
+
+    @AutoClose
+    private static LocalTables tables;
+
+    @BeforeAll
+    static void load(@TempDir Path directory) {
+        tables = new LocalTables(directory);
+        var random = new SplittableRandom(1);
+        HashBand sampled = Rate.parse("50%").hashes();
+        TableSchema visits = TableSchema.of(
+                List.of(
+                        Column.of("id", ColumnType.INTEGER),
+                        Column.of("hid", ColumnType.INTEGER),
+                        Column.of("qty", ColumnType.INTEGER),
+                        Column.of("price", ColumnType.numeric(10, 2)),
+                        Column.of("failed", ColumnType.BOOLEAN)),
+                "id");
+        tables.create(
+                "visits",
+                visits,
+                true,
+                IntStream.range(0, VISITS)
+                        .mapToObj(id -> Arrays.asList(
+                                id,
+                                id % 10 == 0 ? 0 : random.nextInt(id % 10 == 1 ? HOSTS : LEADERS),
+                                random.nextInt(1, 10),
+                                BigDecimal.valueOf(100 + random.nextInt(400) * random.nextInt(1, 3), 2),
+                                id < 20 && !sampled.contains(Key.of(id).hash()))));
+        tables.create(
+                "notes",
+                TableSchema.of(List.of(Column.of("id", ColumnType.INTEGER)), "id"),
+                true,
+                IntStream.range(0, VISITS / 4).mapToObj(id -> Arrays.asList(2 * id)));
+        tables.create(
+                "hosts",
+                TableSchema.of(
+                        List.of(
+                                Column.of("hid", ColumnType.INTEGER),
+                                Column.of("country", ColumnType.TEXT),
+                                Column.of("quota", ColumnType.INTEGER)),
+                        "hid"),
+                true,
+                IntStream.range(0, HOSTS).mapToObj(hid -> Arrays.asList(hid, "c" + hid % 3, random.nextInt(1_000))));
+    }
+
+    @AfterEach
+    void reset() {
+        tables.allowDimensions();
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("queries", 45));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aDimensionIsWholeBesideTopGroups(int seed) {
+        tables.allowDimensions("hosts", "notes");
+        var random = new SplittableRandom(seed);
+        List<String> panels =
+                Stream.concat(LOOKUPS.stream(), BESIDE_A_DIMENSION.stream()).toList();
+        String sql = panels.get(seed % panels.size()).replace("#", any(TOP_HOSTS, random));
+        assertThat(answer(sql, any(List.of("20%", "50%"), random), random))
+                .as(sql)
+                .isEqualTo(truth(sql));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void topGroupsLoseNoRowToAnotherSample(int seed) {
+        var random = new SplittableRandom(seed);
+        assertRightOrRefused(LOOKUPS.get(seed % LOOKUPS.size()).replace("#", any(TOP_HOSTS, random)), random);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void roundsLoseNoGroupWithAComputedKey(int seed) {
+        var random = new SplittableRandom(seed);
+        String key = any(
+                List.of(
+                        "ln(%s)",
+                        "log(%s)",
+                        "exp(%s)",
+                        "power(10, round(log(%s)::numeric, 2))",
+                        "power(%s, 0.3)",
+                        "sqrt(%s)",
+                        "%s / 7"),
+                random);
+        String sql = "SELECT %s, sum(id), %s FROM visits GROUP BY 1 %s"
+                .formatted(
+                        key.formatted(any(List.of("price", "price", "price::float8"), random)),
+                        any(
+                                List.of(
+                                        "count(*)",
+                                        "count(DISTINCT hid)",
+                                        "percentile_disc(0.5) WITHIN GROUP (ORDER BY qty)"),
+                                random),
+                        any(
+                                List.of(
+                                        "ORDER BY 2 DESC, 1 LIMIT 5",
+                                        "HAVING count(*) >= 60",
+                                        "ORDER BY avg(id), 1 LIMIT 3"),
+                                random));
+        assertThat(answer(sql, "100%", random)).as(sql).isEqualTo(truth(sql));
+    }
+
+    private static void assertRightOrRefused(String sql, RandomGenerator random) {
+        try {
+            assertThat(answer(sql, any(List.of("20%", "50%"), random), random))
+                    .as(sql)
+                    .isEqualTo(truth(sql));
+        } catch (MinitableException refusal) {
+            assertThat(refusal.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+            assertThat(refusal.hint()).contains("minitable.sample");
+        }
+        assertThat(answer(sql, "100%", random)).as(sql).isEqualTo(truth(sql));
+    }
+
+    private static List<String> answer(String sql, String rate, RandomGenerator random) {
+        return Crawl.comparable(sql, tables.run(sql, rate, random.nextInt(2, 4)));
+    }
+
+    private static List<String> truth(String sql) {
+        return Crawl.comparable(sql, tables.run(sql, null, 1));
+    }
+
+    private static String any(List<String> choices, RandomGenerator random) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
