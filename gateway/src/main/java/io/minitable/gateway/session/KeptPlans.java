@@ -5,7 +5,7 @@ import io.minitable.core.SqlState;
 import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.KeyRead;
-import io.minitable.gateway.statement.Plan;
+import io.minitable.gateway.statement.ResultColumns;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.write.LoneStatement;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session's prepared statements for one row by its key, bound once for all their executions. They are kept until the catalog
- * or a setting changes. A statement whose binding looks at the time or calls a routine is not kept.
+ * or a setting changes. A statement whose binding looks at the time, calls a routine or {@linkplain PlainSyntax may depend
+ * on the values of its parameters} is not kept.
  */
 final class KeptPlans {
     private static final int MAX_PLANS = 64;
@@ -78,7 +79,7 @@ final class KeptPlans {
     }
 
     private Kept bind(Prepared prepared, Catalog catalog) {
-        if (prepared.textLength() > MAX_TEXT_LENGTH) {
+        if (prepared.textLength() > MAX_TEXT_LENGTH || !PlainSyntax.isPlain(prepared.statement())) {
             return Kept.NOTHING;
         }
         Namespace namespace = new Timeless(new SessionNamespace(services, session, catalog, new Cancellation()));
@@ -92,7 +93,7 @@ final class KeptPlans {
                     && reads.sample() == null
                     && reads.readAt().isEmpty()) {
                 BoundQuery bound = Binder.bindQuery(query, namespace, parameters);
-                prepared.requireSameColumns(Plan.fields(bound.relation().columns()));
+                prepared.requireSameColumns(ResultColumns.of(bound.relation(), catalog));
                 return new Kept(Optional.empty(), KeyRead.of(bound));
             }
             return Kept.NOTHING;
@@ -111,7 +112,7 @@ final class KeptPlans {
 
         @Override
         public Optional<ViewDescriptor> view(Name name) {
-            return names.view(name);
+            return Optional.empty();
         }
 
         @Override

@@ -23,14 +23,22 @@ record Prepared(
 
     /** The client has been told the columns, and would misread others. */
     void requireSameColumns(@Nullable List<Table.Field> bound) {
-        if (!types(columns).equals(types(bound))) {
+        if (!headings(columns).equals(headings(bound))) {
             throw new StalePlanException();
         }
     }
 
-    private static List<PgType> types(@Nullable List<Table.Field> fields) {
+    /** Only a stored column's modifier counts. That of a computed number follows the values of the parameters. */
+    private record Heading(String name, PgType type, int modifier) {}
+
+    private static List<Heading> headings(@Nullable List<Table.Field> fields) {
         return fields == null
                 ? List.of()
-                : fields.stream().map(field -> field.type().kind()).toList();
+                : fields.stream()
+                        .map(field -> new Heading(
+                                field.name(),
+                                field.type().kind(),
+                                field.origin() == null ? -1 : field.origin().typeModifier()))
+                        .toList();
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Traces a query's columns back to the table columns that they repeat. Drivers find keys, lengths and nullability by that. */
-final class ResultColumns {
+public final class ResultColumns {
     private final Catalog catalog;
     private final Map<Integer, Table.Origin> byVariable = new HashMap<>();
 
@@ -20,7 +20,7 @@ final class ResultColumns {
         this.catalog = catalog;
     }
 
-    static List<Table.Field> of(Relation query, Catalog catalog) {
+    public static List<Table.Field> of(Relation query, Catalog catalog) {
         var columns = new ResultColumns(catalog);
         columns.trace(query);
         return query.columns().stream()
