@@ -26,7 +26,8 @@ record Pair(Connection expected, Connection actual) implements AutoCloseable {
     static List<String> differences(String sql, Answer expected, Answer actual) {
         return expected.error() != null && expected.state().equals(actual.state())
                 ? List.of()
-                : expected.differenceFrom(actual, sql).map(difference -> "\n" + sql + "\n    " + difference).stream().toList();
+                : expected.differenceFrom(actual, sql).map(difference -> "\n" + sql + "\n    " + difference).stream()
+                        .toList();
     }
 
     List<String> differences(String query) {

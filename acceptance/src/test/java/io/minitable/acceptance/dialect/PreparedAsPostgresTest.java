@@ -85,7 +85,10 @@ class PreparedAsPostgresTest {
             List<Answer> answers = new ArrayList<>();
             for (PreparedStatement statement : statements) {
                 give(statement, values);
-                answers.add(statement.execute() ? Answer.read(statement.getResultSet()) : count(statement.getUpdateCount()));
+                answers.add(
+                        statement.execute()
+                                ? Answer.read(statement.getResultSet())
+                                : count(statement.getUpdateCount()));
             }
             differences.addAll(Pair.differences(sql + " " + values, answers.getFirst(), answers.getLast()));
         }
@@ -98,7 +101,9 @@ class PreparedAsPostgresTest {
                     statement.addBatch();
                 }
             }
-            assertThat(statements.getLast().executeBatch()).as(sql).isEqualTo(statements.getFirst().executeBatch());
+            assertThat(statements.getLast().executeBatch())
+                    .as(sql)
+                    .isEqualTo(statements.getFirst().executeBatch());
         }
 
         private List<Object> draw() {
@@ -184,6 +189,7 @@ class PreparedAsPostgresTest {
     }
 
     private static Answer count(int rows) {
-        return new Answer(List.of(new Answer.Heading("rows", "int4")), List.of(List.of(Integer.toString(rows))), null, false);
+        return new Answer(
+                List.of(new Answer.Heading("rows", "int4")), List.of(List.of(Integer.toString(rows))), null, false);
     }
 }

@@ -8,6 +8,7 @@ import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -29,20 +30,32 @@ class WriteFaultsTest {
             sql.run("INSERT INTO counter VALUES (1, 0)");
             incrementThroughAFailover(cluster, sql);
 
-            PreparedStatement insert = sql.prepare("INSERT INTO counter VALUES (?, 0)");
-            PreparedStatement read = sql.prepare("SELECT hits FROM counter WHERE id = ?");
-
             List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
             servers.forEach(cluster::pause);
             sql.run("SET statement_timeout = '500ms'");
             sql.refuses("57014", INCREMENT); // It waits to read, and has sent nothing.
             sql.refuses("40003", "INSERT INTO counter VALUES (2, 0)");
             for (int id = 3; id < 6; id++) {
-                int key = id;
-                Sql.fails("40003", () -> Sql.update(insert, key));
-                Sql.fails("57014", () -> Sql.with(read, key).executeQuery());
+                requireTrueErrorsOfPreparedStatements(cluster, id);
             }
             servers.forEach(cluster::resume);
+        }
+    }
+
+    /** Each write in doubt needs a connection of its own, since the statements behind it are not sent. */
+    private static void requireTrueErrorsOfPreparedStatements(TestCluster cluster, int key) throws SQLException {
+        try (Sql sql = new Sql(cluster.connect())) {
+            sql.run("SET statement_timeout = '500ms'");
+            PreparedStatement insert = sql.prepare("INSERT INTO counter VALUES (?, 0)");
+            PreparedStatement read = sql.prepare("SELECT hits FROM counter WHERE id = ?");
+            // A statement takes the shortcut from its second run on.
+            for (int run = 0; run < 2; run++) {
+                Sql.fails("57014", () -> Sql.with(read, key).executeQuery());
+                insert.setNull(1, Types.INTEGER);
+                Sql.fails("23502", insert::executeUpdate);
+            }
+            Sql.fails("40003", () -> Sql.update(insert, key));
+            Sql.fails("57014", () -> Sql.update(insert, key));
         }
     }
 

@@ -89,6 +89,7 @@ public final class CopyIn {
     }
 
     private long run() {
+        context.awaitEarlierWrites();
         boolean binary = options.format() == CopyOptions.Format.BINARY;
         ByteSource bytes = new ByteSource(this::nextPiece);
         RowReader reader = binary ? new BinaryReader(bytes) : new DelimitedReader(bytes, options, names);

@@ -12,6 +12,9 @@ final class DelimitedWriter {
     private static final String CONTROLS = "\b\f\n\r\t\013\\";
     private static final String CONTROL_LETTERS = "bfnrtv\\";
 
+    /** At the start of the input, a reader would take this character for a byte-order mark unless it is escaped. */
+    private static final String BYTE_ORDER_MARK = "\ufeff";
+
     private final CopyOptions options;
     private final BitSet alwaysQuoted;
 
@@ -38,8 +41,9 @@ final class DelimitedWriter {
             if (field == null) {
                 out.append(options.nullText());
             } else if (options.format() == CopyOptions.Format.TEXT) {
+                out.append(i == 0 && field.startsWith(BYTE_ORDER_MARK) ? "\\" : "");
                 appendEscaped(out, field);
-            } else if (quoted.get(i) || needsQuotes(field)) {
+            } else if (quoted.get(i) || needsQuotes(field) || (i == 0 && field.startsWith(BYTE_ORDER_MARK))) {
                 appendQuoted(out, field);
             } else {
                 out.append(field);

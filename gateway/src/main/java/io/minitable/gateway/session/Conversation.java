@@ -101,6 +101,10 @@ final class Conversation {
     }
 
     private void parse(Message.Parse parse) {
+        if (parse.name().isEmpty()) {
+            // Even if this Parse fails, no Bind may find the statement before it.
+            prepared.remove("");
+        }
         prepared.add(parse.name(), prepare(parse));
         output.signal(Output.Signal.PARSE_COMPLETE);
     }

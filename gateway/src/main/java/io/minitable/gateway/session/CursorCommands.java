@@ -83,7 +83,11 @@ final class CursorCommands {
         });
     }
 
+    /** A count of 0 gives the current row again. */
     private Rows take(Portal cursor, long count) {
+        if (count == 0) {
+            return Rows.of(cursor.current());
+        }
         AtomicLong remaining = new AtomicLong(count);
         AtomicReference<@Nullable Object @Nullable []> row = new AtomicReference<>();
         return () -> {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * to be described. So this lists what is known to be safe, and takes everything else for unsafe.
  */
 final class PlainSyntax {
-    private static final Set<String> OPERATORS =
-            Set.of("+", "-", "*", "||", "=", "<>", "<", "<=", ">", ">=", "and", "or", "not", "is null", "is distinct from");
+    private static final Set<String> OPERATORS = Set.of(
+            "+", "-", "*", "||", "=", "<>", "<", "<=", ">", ">=", "and", "or", "not", "is null", "is distinct from");
     private static final Set<String> FUNCTIONS = Set.of("coalesce", "greatest", "least");
 
     private PlainSyntax() {}
@@ -34,7 +34,9 @@ final class PlainSyntax {
                         && insert.source().equals(Query.of(values))
                         && arePlain(values.rows().stream().flatMap(List::stream), true)
                         && (insert.onConflict() == null
-                                || isPlain(insert.onConflict().assignments(), insert.onConflict().where()));
+                                || isPlain(
+                                        insert.onConflict().assignments(),
+                                        insert.onConflict().where()));
             case Statement.Update update -> isPlain(update.assignments(), update.where());
             case Statement.Delete delete -> isPlain(delete.where(), true);
             case null, default -> false;
@@ -59,7 +61,9 @@ final class PlainSyntax {
             case Expression.Operator operator ->
                 arePlain(operator.operands().stream(), takesParameters && OPERATORS.contains(operator.name()));
             case Expression.Call call ->
-                arePlain(call.arguments().stream(), takesParameters && FUNCTIONS.contains(call.name().name()));
+                arePlain(
+                        call.arguments().stream(),
+                        takesParameters && FUNCTIONS.contains(call.name().name()));
             case Expression.Case choice ->
                 isPlain(choice.operand(), takesParameters)
                         && isPlain(choice.otherwise(), takesParameters)

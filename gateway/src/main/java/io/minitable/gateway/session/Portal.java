@@ -21,6 +21,7 @@ final class Portal implements AutoCloseable {
     private final @Nullable Prepared prepared;
     private @Nullable List<Table.Field> columns;
     private @Nullable Result result;
+    private @Nullable Object @Nullable [] current;
     private boolean closed;
 
     /** With {@code prepared}, the columns are known already and must stay as they are. */
@@ -83,10 +84,16 @@ final class Portal implements AutoCloseable {
         }
         cancellation.check();
         @Nullable Object[] row = requireNonNull(result).rows().next();
+        current = row;
         if (row == null) {
             close();
         }
         return row;
+    }
+
+    /** The row that was taken last. There is none before the first, and after the end. */
+    List<@Nullable Object[]> current() {
+        return current == null ? List.of() : List.<@Nullable Object[]>of(current);
     }
 
     String tag(long rowsSent) {

@@ -10,6 +10,7 @@ import io.minitable.gateway.wire.Disconnected;
 import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Output;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +28,11 @@ final class Session implements Shortcut.Ending {
     private final Conversation conversation;
     private final Shortcut shortcut;
 
-    /** Whether the last thing sent was that it is ready, outside a transaction block. */
-    private boolean resting;
+    /** Whether the last thing sent was that it is ready. */
+    private boolean isReady;
 
-    /** After an error in a pipeline, everything up to its Sync is dropped. */
-    private boolean skipping;
+    /** The error in this pipeline, after which everything up to its Sync is dropped. */
+    private @Nullable MinitableException reported;
 
     Session(Services services, SessionState state, Activity activity) {
         this.state = state;
@@ -55,6 +56,9 @@ final class Session implements Shortcut.Ending {
             for (Frame frame = nextFrame(); frame.type() != Frame.TERMINATE; frame = nextFrame()) {
                 handle(frame);
             }
+        } catch (MinitableException fatal) {
+            // A driver may show only the last error, so that too must tell of what stays written.
+            throw reported != null && reported.is(SqlState.OUTCOME_UNKNOWN) ? reported : transaction.fail(fatal);
         } finally {
             transaction.abandon();
             prepared.clear();
@@ -69,21 +73,29 @@ final class Session implements Shortcut.Ending {
         long startNanos = System.nanoTime();
         activity.requireAlive();
         if (limit.isZero()) {
-            state.connection().whenWoken(activity::requireAlive);
+            state.connection().whenWoken(this::requireWanted);
         } else {
             state.connection().whileWaiting(() -> {
-                activity.requireAlive();
+                requireWanted();
                 if (System.nanoTime() - startNanos > limit.toNanos()) {
                     throw new SqlState("25P03").error("terminating connection due to idle-in-transaction timeout");
                 }
             });
         }
-        Frame frame = resting
+        Frame frame = isReady && transaction.status() == Transaction.Status.NO_BLOCK
                 ? state.connection().nextUnless(shortcut)
                 : state.connection().next();
-        resting = false;
+        isReady = false;
         state.connection().whileWaiting(activity::check);
         return frame;
+    }
+
+    /** A gateway that stops lets a pipeline come to its end. */
+    private void requireWanted() {
+        activity.requireAlive();
+        if (isReady && state.connection().isStopping()) {
+            throw new SqlState("57P01").error("terminating connection because the gateway is shutting down");
+        }
     }
 
     private void handle(Frame frame) {
@@ -91,7 +103,7 @@ final class Session implements Shortcut.Ending {
             case Frame.SYNC -> ready();
             case Frame.COPY_DATA, Frame.COPY_DONE, Frame.COPY_FAIL -> {} // The rest of a COPY that has failed.
             default -> {
-                if (!skipping) {
+                if (reported == null) {
                     answer(frame);
                     if (frame.type() == Frame.QUERY || frame.type() == Frame.FUNCTION_CALL) {
                         ready();
@@ -118,11 +130,11 @@ final class Session implements Shortcut.Ending {
         if (cause.is(SqlState.INTERNAL_ERROR)) {
             LOG.error("A statement of session {} failed", state.processId(), cause);
         }
-        skipping = true;
         if (transaction.status() == Transaction.Status.NO_BLOCK) {
             portals.endTransaction(false);
         }
         MinitableException error = transaction.fail(cause);
+        reported = error;
         meters.countError(error.state());
         output.error(error);
         output.flush();
@@ -131,13 +143,14 @@ final class Session implements Shortcut.Ending {
     /** Ends a query string or a pipeline. */
     @Override
     public void ready() {
-        skipping = false;
+        reported = null;
+        transaction.sentWrites().forgetSettled();
         if (transaction.status() == Transaction.Status.NO_BLOCK) {
             portals.endTransaction(true);
             transaction.commit();
         }
         state.settings().reportChanges(output::parameterStatus);
-        resting = transaction.status() == Transaction.Status.NO_BLOCK;
+        isReady = true;
         output.ready(transaction.status().code());
     }
 }

@@ -104,10 +104,10 @@ public final class SessionRegistry implements Sessions {
         byProcessId.values().forEach(entry -> entry.activity().cancelIfOverdue(nowNanos));
     }
 
-    /** Takes no more clients, and ends each session when it next waits for its client. */
+    /** Takes no more clients, and ends each session when it next waits for a new query string or pipeline. */
     public synchronized CompletableFuture<Void> drain() {
         draining = true;
-        byProcessId.values().forEach(entry -> entry.connection().stopReading());
+        byProcessId.values().forEach(entry -> entry.connection().markStopping());
         checkDrained();
         return drained;
     }

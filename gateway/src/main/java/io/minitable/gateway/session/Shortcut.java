@@ -101,7 +101,8 @@ final class Shortcut implements Connection.Shortcut {
         Optional<LoneStatement> write = kept.write().filter(LoneStatement::isPlain);
         // With a limit of one row, a portal that has one is left suspended.
         Optional<KeyRead> read = kept.read().filter(_ -> execute.maxRows() != 1);
-        if (write.isEmpty() && read.isEmpty()) {
+        if ((write.isEmpty() && read.isEmpty())
+                || !session.transaction().sentWrites().areSettled()) {
             return false;
         }
         Portal portal = conversation.portalOf(bind, statement);

@@ -55,6 +55,9 @@ final class WriteSeries {
 
     /** Runs some of the first candidates, perhaps none, and returns how many. A null ends the candidates. */
     int run(Supplier<@Nullable Candidate> candidates) {
+        if (!session.transaction().sentWrites().areSettled()) {
+            return 0;
+        }
         var run = new Run();
         try {
             run.gather(candidates);

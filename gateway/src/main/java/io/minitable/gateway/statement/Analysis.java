@@ -17,6 +17,7 @@ final class Analysis {
     private Analysis() {}
 
     static List<String> of(BoundQuery query, StatementContext context) {
+        context.awaitEarlierWrites(query);
         Queue<Trace.Part> parts = new ConcurrentLinkedQueue<>();
         List<String> lines = new ArrayList<>();
         long startNanos = System.nanoTime();

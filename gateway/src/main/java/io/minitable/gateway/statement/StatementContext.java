@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.client.Write;
+import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Requester;
@@ -14,19 +16,25 @@ import io.minitable.sql.execute.QueryContext;
 import io.minitable.sql.execute.QueryResult;
 import io.minitable.sql.execute.ReadSettings;
 import io.minitable.sql.execute.RowExpressions;
+import io.minitable.sql.execute.WatermarkPin;
+import io.minitable.sql.fetch.BlockSnapshot;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.parse.Parser;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.TypeName;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one attempt at one statement works with. */
@@ -39,6 +47,8 @@ public final class StatementContext {
     private final Namespace namespace;
     private final Cancellation cancellation;
     private boolean repeatable = true;
+    private @Nullable BlockSnapshot ownSnapshot;
+    private @Nullable WatermarkPin ownPin;
 
     public StatementContext(Services services, SessionState session, Namespace namespace, Cancellation cancellation) {
         this.services = services;
@@ -114,6 +124,27 @@ public final class StatementContext {
                                 "relation \"" + table.name() + "\" was dropped or truncated")));
     }
 
+    /** Gives writes to the client in the way that {@code sender} does, and keeps the session's later statements behind them. */
+    public List<CompletableFuture<WriteResult>> send(
+            io.minitable.client.Table table,
+            List<Write> writes,
+            Function<List<Write>, List<CompletableFuture<WriteResult>>> sender) {
+        return session.transaction().sentWrites().add(table, writes, sender.apply(writes));
+    }
+
+    /** Blocks until no write of an earlier statement can still take effect. */
+    public void awaitEarlierWrites() {
+        session.transaction().sentWrites().settle(cancellation);
+    }
+
+    /** The same, if the query reads a user's table. Others must work while a tablet is down. */
+    void awaitEarlierWrites(BoundQuery query) {
+        if (!session.transaction().sentWrites().areSettled()
+                && Trees.scans(query.relation()).stream().anyMatch(scan -> scan.table() instanceof Table.Stored)) {
+            awaitEarlierWrites();
+        }
+    }
+
     public QueryContext queryContext() {
         return queryContext(session.settings().reads());
     }
@@ -121,15 +152,23 @@ public final class StatementContext {
     private QueryContext queryContext(ReadSettings reads) {
         return new QueryContext(
                 reads,
-                session.transaction().pin(),
-                session.transaction().snapshot(),
+                ownPin == null ? session.transaction().pin() : ownPin,
+                ownSnapshot == null ? session.transaction().snapshot() : ownSnapshot,
                 session.seenWatermark(),
                 new Requester(session.user(), session.processId()),
                 cancellation);
     }
 
+    /** Makes all the statement's queries from now on, which are parts of this one, read one state. The caller closes the result. */
+    public BlockSnapshot pin(Relation query) {
+        ownSnapshot = services.queries().pin(query, queryContext());
+        ownPin = Objects.requireNonNullElseGet(session.transaction().pin(), WatermarkPin::new);
+        return ownSnapshot;
+    }
+
     /** Starts a user's query, and passes on its notices and its watermark. */
     public Rows query(BoundQuery query) {
+        awaitEarlierWrites(query);
         return open(query, queryContext());
     }
 
@@ -172,6 +211,7 @@ public final class StatementContext {
     }
 
     public List<@Nullable Object> values(BoundQuery bound) {
+        awaitEarlierWrites(bound);
         try (Rows rows = compute(bound)) {
             @Nullable Object[] row = rows.next();
             if (row == null || rows.next() != null) {

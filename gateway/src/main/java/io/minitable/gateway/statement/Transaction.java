@@ -48,6 +48,7 @@ public final class Transaction {
     private @Nullable Instant start;
     private @Nullable WatermarkPin pin;
     private final BlockSnapshot snapshot = new BlockSnapshot();
+    private final SentWrites sentWrites = new SentWrites();
 
     public Transaction(SessionSettings settings) {
         this.settings = settings;
@@ -98,6 +99,11 @@ public final class Transaction {
         if (settings.get(KnownSettings.READ_ONLY).equals("on")) {
             throw new SqlState("25006").error("cannot execute " + command + " in a read-only transaction");
         }
+    }
+
+    /** They outlast the transaction that sent them. */
+    public SentWrites sentWrites() {
+        return sentWrites;
     }
 
     public void markWritten() {

@@ -1,6 +1,5 @@
 package io.minitable.gateway.wire;
 
-import io.minitable.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
@@ -103,8 +102,6 @@ public final class Connection {
         while (lent || frames.isEmpty()) {
             if (lent) {
                 sleep(0);
-            } else if (stopping) {
-                throw new SqlState("57P01").error("terminating connection because the gateway is shutting down");
             } else {
                 pause();
             }
@@ -190,10 +187,14 @@ public final class Connection {
         channel.config().setAutoRead(queuedBytes < MAX_QUEUED_BYTES);
     }
 
-    /** Makes {@link #next} fail instead of waiting. */
-    public synchronized void stopReading() {
+    /** Notes that the gateway is shutting down, for the session to see when it next waits. */
+    public synchronized void markStopping() {
         stopping = true;
         wake();
+    }
+
+    public synchronized boolean isStopping() {
+        return stopping;
     }
 
     public synchronized void wake() {

@@ -101,7 +101,7 @@ final class GroupByKey extends WriteGroup {
             List<Integer> sent = new ArrayList<>();
             List<Change> changes = changes(wave, stored, sent);
             List<CompletableFuture<WriteResult>> results =
-                    table.writeAll(changes.stream().map(Change::write).toList());
+                    context.send(table, changes.stream().map(Change::write).toList(), table::writeAll);
             Outcomes outcomes = Outcomes.await(context, changes, results);
             for (int i = 0; i < sent.size(); i++) {
                 settle(sent.get(i), results.get(i));

@@ -66,11 +66,14 @@ final class Inserts {
         var fromRows = new RowChanges(context, context.source(write.table()), rule);
         boolean onlyCopies = !rule.needsImage() && onlyCopies(conflict);
         try (Spool toRead = new Spool(context.services().spools());
-                SeenKeys keys = new SeenKeys(context.services().memory())) {
+                SeenKeys keys = new SeenKeys(
+                        context.services().memory(), context.services().spools())) {
             forEachRow(row -> {
                 Change insertion = NewRows.insertion(schema, row);
                 remember(insertion.key(), keys);
-                Change merge = onlyCopies ? merge(schema, insertion.key(), row, conflict.assignments()) : null;
+                // Rows that are read are sent after the others, and RETURNING keeps the order of the input.
+                boolean mayMerge = onlyCopies && (write.returning().isEmpty() || toRead.isEmpty());
+                Change merge = mayMerge ? merge(schema, insertion.key(), row, conflict.assignments()) : null;
                 (merge == null ? toRead : changes)
                         .add(
                                 merge == null
@@ -105,11 +108,6 @@ final class Inserts {
             throw SqlState.CARDINALITY_VIOLATION.error(
                     "ON CONFLICT DO UPDATE command cannot affect row a second time",
                     "The key " + key + " is proposed twice.");
-        }
-        if (!keys.isComplete()) {
-            throw SqlState.LIMIT_EXCEEDED.error(
-                    "the gateway has no memory to check more than " + keys.count() + " keys for repeats",
-                    "Give ON CONFLICT DO UPDATE fewer rows in one statement.");
         }
     }
 

@@ -100,7 +100,17 @@ public final class LoneWrite {
 
     /** Sends the mutation by itself, if that needs neither a read nor a wait for room. */
     public Optional<CompletableFuture<WriteResult>> trySend(StatementContext context) {
-        return isGuess() ? Optional.empty() : context.source(table()).tryWrite(wanted.write());
+        if (isGuess()) {
+            return Optional.empty();
+        }
+        var source = context.source(table());
+        return context
+                .send(
+                        source,
+                        List.of(wanted.write()),
+                        _ -> source.tryWrite(wanted.write()).stream().toList())
+                .stream()
+                .findFirst();
     }
 
     /** As the other {@link #awaitTag}, after {@link #trySend}. */

@@ -27,7 +27,7 @@ public final class NewRows implements AutoCloseable {
     public NewRows(StatementContext context, Table.Stored table) {
         this.context = context;
         this.table = table;
-        this.keys = new SeenKeys(context.services().memory());
+        this.keys = new SeenKeys(context.services().memory(), context.services().spools());
         this.spool = new Spool(context.services().spools());
     }
 
@@ -36,7 +36,6 @@ public final class NewRows implements AutoCloseable {
         return insertion(table.schema(), row).write();
     }
 
-    /** A repeated key that there was no memory to find is left to the tablets. */
     public void add(Write encoded) {
         Change change = Change.of(encoded);
         if (!keys.add(change.key())) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Statements whose timestamps rise, and of which none is applied after one that fails. Those in a row for one tablet share a
@@ -43,22 +44,37 @@ final class OrderedGroup extends WriteGroup {
         List<Change> changes = changes(progress);
         List<Write> writes = changes.stream().map(Change::write).toList();
         List<CompletableFuture<WriteResult>> outcomes =
-                miss == Miss.STOPS ? table.writeUntilMiss(writes) : table.writeInOrder(writes);
+                context.send(table, writes, miss == Miss.STOPS ? table::writeUntilMiss : table::writeInOrder);
         try {
             for (int i = 0; i < changes.size(); i++) {
-                int index = i;
-                Optional<String> tag = progress.await(
-                        () -> statements.get(index).awaitTag(context, changes.get(index), outcomes.get(index)));
+                Optional<String> tag = awaitTag(progress, statements.get(i), changes.get(i), outcomes.get(i));
                 if (tag.isEmpty()) {
-                    readSize.noteWaste(index);
-                    return index;
+                    readSize.noteWaste(i);
+                    return i;
                 }
-                answer(progress, index, tag.get(), index + 1 < changes.size());
+                answer(progress, i, tag.get(), i + 1 < changes.size());
             }
             return changes.size();
-        } finally {
+        } catch (RuntimeException failure) {
             // After a cancel, a time limit or a lost client, those that have not left stay unsent.
             outcomes.forEach(outcome -> outcome.cancel(false));
+            throw failure;
+        }
+    }
+
+    private Optional<String> awaitTag(
+            Progress progress, LoneWrite statement, Change sent, CompletableFuture<WriteResult> outcome) {
+        var hasWaited = new AtomicBoolean();
+        try {
+            return progress.await(() -> {
+                hasWaited.set(true);
+                return statement.awaitTag(context, sent, outcome);
+            });
+        } finally {
+            if (!hasWaited.get()) {
+                // The session was terminated between two waits, with this write on its way.
+                context.markWritten();
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.minitable.gateway.write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.SentWrites;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import java.util.ArrayList;
@@ -52,9 +53,7 @@ record Outcomes(
             return;
         }
         try {
-            context.cancellation()
-                    .await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                            .handle((all, failure) -> true));
+            SentWrites.awaitAll(results, context.cancellation());
         } catch (MinitableException cancelled) {
             context.markWritten();
             throw SqlState.OUTCOME_UNKNOWN.error("rows that were sent may still be written: " + cancelled.getMessage());

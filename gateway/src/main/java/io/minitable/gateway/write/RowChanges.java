@@ -7,10 +7,12 @@ import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.gateway.statement.StatementContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +47,7 @@ final class RowChanges implements Sender.Revision {
                 : work.get();
     }
 
-    /** Reads the rows with these changes' keys, and gives the changes that they call for now. */
+    /** Reads the rows with these changes' keys, and gives the changes that they call for now, in the same order. */
     @Override
     public List<Change> revise(List<Change> wanted) {
         List<Change> changes = new ArrayList<>();
@@ -63,20 +65,22 @@ final class RowChanges implements Sender.Revision {
         List<Optional<Row>> stored = context.cancellation().await(table.getAll(List.copyOf(byKey.keySet())));
         readSize.note(stored);
         List<@Nullable Object[]> rows = new ArrayList<>();
-        List<Change> insertions = new ArrayList<>();
+        Map<Key, Change> changes = new HashMap<>();
         Iterator<Optional<Row>> reads = stored.iterator();
         for (Change change : byKey.values()) {
             reads.next()
                     .ifPresentOrElse(
                             row -> rows.add(rule.input(row, change.proposed(), List.of())),
-                            () -> rule.ifAbsent(change).ifPresent(insertions::add));
+                            () -> rule.ifAbsent(change).ifPresent(insertion -> changes.put(change.key(), insertion)));
         }
-        List<Change> changes = new ArrayList<>();
         for (Change change : rule.changes(context, rows)) {
-            changes.add(
+            changes.put(
+                    change.key(),
                     change.withProposed(requireNonNull(byKey.get(change.key())).proposed()));
         }
-        changes.addAll(insertions);
-        return changes;
+        return byKey.keySet().stream()
+                .map(changes::get)
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

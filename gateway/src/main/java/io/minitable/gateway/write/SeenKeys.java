@@ -1,85 +1,120 @@
 package io.minitable.gateway.write;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
 import io.minitable.gateway.statement.MemoryBudget;
+import io.minitable.gateway.statement.SpoolSpace;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 
 /**
  * The keys of one statement, for finding a repeat before anything is written. Each is kept as a 127-bit fingerprint
- * in an open-addressed array, whose memory comes from a budget that the gateway's statements share.
+ * in an open-addressed array. That is on the heap while the budget that the gateway's statements share allows, and else in a
+ * mapped file of the spool. For one thread.
  */
 final class SeenKeys implements AutoCloseable {
     /** Arrays up to this length are not counted, so that small statements never depend on the budget. */
     private static final int FREE_LONGS = 1 << 14;
 
-    private static final int MAX_LONGS = 1 << 30;
+    private static final int MAX_HEAP_LONGS = 1 << 30;
+
+    private record Slots(MemorySegment longs, Runnable release) {
+        long length() {
+            return longs.byteSize() / Long.BYTES;
+        }
+
+        long get(long index) {
+            return longs.getAtIndex(JAVA_LONG, index);
+        }
+
+        /** False if the fingerprint is there already. Its high half is not 0. */
+        boolean add(long high, long low) {
+            long mask = length() - 1;
+            long slot = (low << 1) & mask;
+            for (; get(slot) != 0; slot = (slot + 2) & mask) {
+                if (get(slot) == high && get(slot + 1) == low) {
+                    return false;
+                }
+            }
+            longs.setAtIndex(JAVA_LONG, slot, high);
+            longs.setAtIndex(JAVA_LONG, slot + 1, low);
+            return true;
+        }
+    }
 
     private final MemoryBudget memory;
-    private long[] slots = new long[8];
-    private int count;
-    private boolean complete = true;
+    private final SpoolSpace disk;
+    private Slots slots = onHeap(8, () -> {});
+    private long count;
 
-    SeenKeys(MemoryBudget memory) {
+    SeenKeys(MemoryBudget memory, SpoolSpace disk) {
         this.memory = memory;
+        this.disk = disk;
     }
 
-    /** False if the key was added before. Once memory has run out, later keys are checked but not remembered. */
+    /** False if the key was added before. Fails if neither memory nor disk has room for it. */
     boolean add(Key key) {
         HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(key.bytes());
-        long high = hash.getMostSignificantBits() | 1;
-        long low = hash.getLeastSignificantBits();
-        int slot = find(slots, high, low);
-        if (slots[slot] != 0) {
-            return false;
+        boolean isNew = slots.add(hash.getMostSignificantBits() | 1, hash.getLeastSignificantBits());
+        if (isNew && ++count >= slots.length() / 8 * 3) {
+            grow();
         }
-        if (complete) {
-            slots[slot] = high;
-            slots[slot + 1] = low;
-            complete = ++count < slots.length / 8 * 3 || grow();
-        }
-        return true;
+        return isNew;
     }
 
-    /** Whether every key so far, and the next, will be remembered. */
-    boolean isComplete() {
-        return complete;
-    }
-
-    int count() {
-        return count;
-    }
-
-    private static int find(long[] slots, long high, long low) {
-        int slot = ((int) low << 1) & (slots.length - 1);
-        while (slots[slot] != 0 && (slots[slot] != high || slots[slot + 1] != low)) {
-            slot = (slot + 2) & (slots.length - 1);
-        }
-        return slot;
-    }
-
-    private boolean grow() {
-        if (slots.length == MAX_LONGS || !memory.tryReserve(countedBytes(2L * slots.length))) {
-            return false;
-        }
-        long[] larger = new long[2 * slots.length];
-        for (int slot = 0; slot < slots.length; slot += 2) {
-            if (slots[slot] != 0) {
-                System.arraycopy(slots, slot, larger, find(larger, slots[slot], slots[slot + 1]), 2);
+    private void grow() {
+        Slots larger = allocate(2 * slots.length());
+        for (long slot = 0; slot < slots.length(); slot += 2) {
+            if (slots.get(slot) != 0) {
+                boolean _ = larger.add(slots.get(slot), slots.get(slot + 1));
             }
         }
         close();
         slots = larger;
-        return true;
     }
 
-    private static long countedBytes(long length) {
-        return length <= FREE_LONGS ? 0 : length * Long.BYTES;
+    private Slots allocate(long length) {
+        long countedBytes = length <= FREE_LONGS ? 0 : length * Long.BYTES;
+        return length <= MAX_HEAP_LONGS && memory.tryReserve(countedBytes)
+                ? onHeap((int) length, () -> memory.release(countedBytes))
+                : onDisk(countedBytes);
+    }
+
+    private static Slots onHeap(int length, Runnable release) {
+        return new Slots(MemorySegment.ofArray(new long[length]), release);
+    }
+
+    @SuppressWarnings("MustBeClosedChecker") // The slots close it when they are released.
+    private Slots onDisk(long bytes) {
+        disk.reserve(bytes);
+        Arena mapping = Arena.ofConfined();
+        Runnable release = () -> {
+            mapping.close();
+            disk.release(bytes);
+        };
+        try (FileChannel file = disk.newFile()) {
+            // Writing the zeros meets a full disk here, as an error, and not later as a fault in the mapping.
+            ByteBuffer zeros = ByteBuffer.allocate(FREE_LONGS * Long.BYTES);
+            while (file.position() < bytes) {
+                file.write(zeros.clear());
+            }
+            return new Slots(file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, mapping), release);
+        } catch (IOException failure) {
+            release.run();
+            throw MinitableException.ofDisk("the gateway cannot spool the keys to be written", failure);
+        }
     }
 
     @Override
     public void close() {
-        memory.release(countedBytes(slots.length));
-        slots = new long[0];
+        slots.release().run();
+        slots = onHeap(0, () -> {});
     }
 }

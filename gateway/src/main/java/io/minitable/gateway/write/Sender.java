@@ -1,13 +1,20 @@
 package io.minitable.gateway.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
+import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -70,23 +77,33 @@ final class Sender {
     private Flight launch(List<Change> changes) {
         context.cancellation().check();
         return new Flight(
-                changes, table.writeAll(changes.stream().map(Change::write).toList()));
+                changes, context.send(table, changes.stream().map(Change::write).toList(), table::writeAll));
     }
 
+    /** Reports the written changes in the order in which they were given, even those that had to be tried again. */
     private void settle(Flight first) {
         Flight flight = first;
+        List<Change> done = new ArrayList<>();
+        boolean isRevised = false;
         for (int round = 1; !flight.changes().isEmpty(); round++) {
             Outcomes outcomes = account(flight);
             outcomes.requireNoRefusal();
-            outcomes.written().forEach(onWritten);
+            done.addAll(outcomes.written());
             if (outcomes.missed().isEmpty()) {
-                return;
+                break;
             }
             giveWay(round);
             List<Change> revised = revision.revise(outcomes.missed());
             context.services().meters().rowsRetried().increment(revised.size());
+            isRevised |= !revised.isEmpty();
             flight = launch(revised);
         }
+        if (isRevised) {
+            Map<Key, Integer> places = new HashMap<>();
+            first.changes().forEach(change -> places.putIfAbsent(change.key(), places.size()));
+            done.sort(Comparator.comparing(change -> requireNonNull(places.get(change.key()))));
+        }
+        done.forEach(onWritten);
     }
 
     private Outcomes account(Flight flight) {

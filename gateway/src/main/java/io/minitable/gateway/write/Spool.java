@@ -62,6 +62,10 @@ final class Spool implements AutoCloseable {
         }
     }
 
+    boolean isEmpty() {
+        return spilled.isEmpty() && newest.isEmpty();
+    }
+
     /** Empty once all have been taken. */
     List<Change> takeBatch() {
         if (!spilled.isEmpty()) {

@@ -4,6 +4,7 @@ import io.minitable.core.Key;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;
+import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundWrite;
@@ -35,27 +36,51 @@ public final class Writes {
         BoundWrite write = Binder.bindWrite(statement, context.namespace(), parameters);
         List<Table.Field> columns =
                 write.returning().isEmpty() ? null : Plan.fields(Binding.variables(write.returning()));
-        return new Plan(write.parameterTypes(), columns, () -> new Writes(context, write).run());
+        return new Plan(write.parameterTypes(), columns, () -> run(context, write));
     }
 
-    private Result run() {
-        requireAllowed();
+    private static Result run(StatementContext context, BoundWrite bound) {
+        context.session().requireMayChange(Privilege.WRITER, command(bound));
+        WriteGuard.check(bound, context.session().settings().reads().sample());
+        context.awaitEarlierWrites();
+        var subqueries = new Subqueries(context, bound);
+        try {
+            Result result = new Writes(context, subqueries.fix()).run(picksByTables(bound));
+            return new Result(
+                    Rows.of(result.rows(), () -> {
+                        subqueries.close();
+                        result.rows().close();
+                    }),
+                    result.tag());
+        } catch (RuntimeException failure) {
+            subqueries.close();
+            throw failure;
+        }
+    }
+
+    /** Whether subqueries of tables decide about an UPDATE's or a DELETE's rows, which must then be no newer than they. */
+    private static boolean picksByTables(BoundWrite write) {
+        return switch (write.action()) {
+            case BoundWrite.Insert _ -> false;
+            case BoundWrite.Update update ->
+                Subqueries.readsTable(update.condition())
+                        || update.assignments().stream().anyMatch(each -> Subqueries.readsTable(each.value()));
+            case BoundWrite.Delete delete -> Subqueries.readsTable(delete.condition());
+        };
+    }
+
+    private Result run(boolean mustScan) {
         try {
             long rows = switch (write.action()) {
                 case BoundWrite.Insert insert -> new Inserts(context, write, insert, returning::add).run();
-                case BoundWrite.Update update -> change(update.condition(), update.assignments());
-                case BoundWrite.Delete delete -> change(delete.condition(), List.of());
+                case BoundWrite.Update update -> change(update.condition(), update.assignments(), mustScan);
+                case BoundWrite.Delete delete -> change(delete.condition(), List.of(), mustScan);
             };
             return new Result(returning, sent -> tag(write, rows));
         } catch (RuntimeException failure) {
             returning.close();
             throw failure;
         }
-    }
-
-    private void requireAllowed() {
-        context.session().requireMayChange(Privilege.WRITER, command(write));
-        WriteGuard.check(write, context.session().settings().reads().sample());
     }
 
     static String command(BoundWrite write) {
@@ -70,15 +95,15 @@ public final class Writes {
         return command(write) + (write.action() instanceof BoundWrite.Insert ? " 0 " : " ") + rows;
     }
 
-    private long change(Scalar condition, List<BoundWrite.Assignment> assignments) {
+    private long change(Scalar condition, List<BoundWrite.Assignment> assignments, boolean mustScan) {
         KeySelection picked =
                 KeySelection.of(write.table().schema(), write.target().columns(), Scalars.conjuncts(condition));
+        boolean byKeys = picked.isPoints() && !mustScan;
         // A row that was read by its key need not be tested for that key.
-        var rule =
-                new RowRule(write, picked.isPoints() ? picked.residual() : List.of(condition), assignments, List.of());
+        var rule = new RowRule(write, byKeys ? picked.residual() : List.of(condition), assignments, List.of());
         var fromRows = new RowChanges(context, context.source(write.table()), rule);
         try (Spool changes = new Spool(context.services().spools())) {
-            if (!picked.isPoints()) {
+            if (!byKeys) {
                 rule.scan(context, changes::add);
                 changes.interleave();
                 return send(changes, fromRows);

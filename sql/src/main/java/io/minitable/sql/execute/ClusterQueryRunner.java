@@ -19,6 +19,7 @@ import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.StoredColumn;
+import io.minitable.sql.fetch.BlockSnapshot;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.SampleFetcher;
@@ -34,6 +35,7 @@ import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -249,6 +251,11 @@ public final class ClusterQueryRunner implements QueryRunner {
                 .fetch(
                         read.with(folded),
                         view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));
+    }
+
+    @Override
+    public BlockSnapshot pin(Relation query, QueryContext context) {
+        return source.pin(query, context.settings().readAt(), context.cancellation());
     }
 
     @Override

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 /**
  * The source as one {@code REPEATABLE READ} block sees it. The block's first read of the source pins the other tables
  * too, as later statements may name them. One that was left out can still be read if it has not changed since.
+ *
+ * <p>A write with subqueries has one too, which {@link SourceReader#pin} fills with just the keys that they read.
  */
 public final class BlockSnapshot implements AutoCloseable {
     /** A table that the block may never read holds it up for no longer than this. */
@@ -22,8 +24,28 @@ public final class BlockSnapshot implements AutoCloseable {
     /** All at the first one's timestamp. */
     private final List<Snapshot> parts = new ArrayList<>();
 
+    private final boolean isOfStatement;
+
+    public BlockSnapshot() {
+        this.isOfStatement = false;
+    }
+
+    BlockSnapshot(Snapshot ofStatement) {
+        this.isOfStatement = true;
+        parts.add(ofStatement);
+    }
+
+    /** A statement's was taken at the session's {@code read_at}, if that is set. A block's gives way to that. */
+    boolean isOfStatement() {
+        return isOfStatement;
+    }
+
+    public boolean hasBegun() {
+        return !parts.isEmpty();
+    }
+
     void begin(Snapshots snapshots, List<Table> named, Supplier<List<Table>> others, Cancellation cancellation) {
-        if (!parts.isEmpty()) {
+        if (hasBegun()) {
             return;
         }
         Cancellation impatient = new Cancellation();
@@ -43,9 +65,10 @@ public final class BlockSnapshot implements AutoCloseable {
         return tables.map(Snapshots.Wanted::whole).toList();
     }
 
-    Snapshot of(Snapshots snapshots, Table table, Cancellation cancellation) {
+    Snapshot of(Snapshots snapshots, Snapshots.Wanted keys, Cancellation cancellation) {
+        Table table = keys.table();
         for (Snapshot part : parts) {
-            if (part.hasTable(table.id())) {
+            if (part.covers(table.id(), keys.ranges())) {
                 return part;
             }
         }

@@ -46,14 +46,16 @@ public final class Snapshot implements AutoCloseable {
         return timestamp;
     }
 
-    boolean hasTable(long tableId) {
-        return byTable.containsKey(tableId);
+    boolean covers(long tableId, List<KeyRange> ranges) {
+        KeyRangeMap<PinnedTablet> tablets = byTable.get(tableId);
+        return tablets != null
+                && ranges.stream().allMatch(range -> tablets.gaps(range).isEmpty());
     }
 
     /** The ranges, in order, cut where the pinned tablets meet. They must be among those that were asked for. */
     public List<Piece> pieces(long tableId, List<KeyRange> ranges) {
         KeyRangeMap<PinnedTablet> tablets = Objects.requireNonNull(byTable.get(tableId));
-        if (ranges.stream().anyMatch(range -> !tablets.gaps(range).isEmpty())) {
+        if (!covers(tableId, ranges)) {
             throw SqlState.INTERNAL_ERROR.error("a read of table " + tableId + " reaches outside its snapshot");
         }
         return ranges.stream()

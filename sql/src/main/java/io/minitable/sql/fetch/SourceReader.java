@@ -7,8 +7,16 @@ import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.KeySelection;
+import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table.Stored;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,27 +116,25 @@ public final class SourceReader {
                     Objects.requireNonNull(wanted.get(Keys.of(read).orElseThrow()));
             boolean isAlone = readCount == 1 && isCurrent();
             return (isAlone ? atOnce.apply(keys.table()) : Optional.<Feed>empty()).orElseGet(() -> {
-                Snapshot snapshot = snapshotOf(keys.table());
+                Snapshot snapshot = snapshotOf(keys);
                 Feed feed = pinned.apply(snapshot.pieces(keys.table().id(), keys.ranges()));
                 return feed.holding(snapshot.share());
             });
         }
 
-        private Snapshot snapshotOf(Table table) {
+        private Snapshot snapshotOf(Snapshots.Wanted keys) {
             BlockSnapshot block = options.block();
             List<Snapshots.Wanted> all = List.copyOf(wanted.values());
-            if (block != null && options.readAt().isEmpty()) {
+            if (block != null && (options.readAt().isEmpty() || block.isOfStatement())) {
                 block.begin(
                         snapshots,
                         all.stream().map(Snapshots.Wanted::table).toList(),
                         this::modestTables,
                         cancellation);
-                return block.of(snapshots, table, cancellation);
+                return block.of(snapshots, keys, cancellation);
             }
             if (own == null) {
-                own = options.readAt().isPresent()
-                        ? snapshots.takeAt(options.readAt().getAsLong(), all, cancellation)
-                        : snapshots.take(all, cancellation);
+                own = take(all, options.readAt(), cancellation);
             }
             return own;
         }
@@ -148,6 +154,34 @@ public final class SourceReader {
                 own.close();
             }
         }
+    }
+
+    /** Pins the keys that a query could read, for any number of queries that are made of its parts. It must scan a table. */
+    public BlockSnapshot pin(Relation query, OptionalLong readAt, Cancellation cancellation) {
+        Map<Relation, List<Scalar>> conditions = new HashMap<>();
+        Relation filtered = Trees.rewrite(PushFiltersDown.apply(query), operator -> {
+            if (operator instanceof Relation.Filter filter && filter.input() instanceof Relation.Scan scan) {
+                // A scan that occurs twice is pinned whole.
+                conditions.merge(scan, Scalars.conjuncts(filter.condition()), (_, _) -> List.of());
+            }
+            return operator;
+        });
+        List<Snapshots.Wanted> wanted = new ArrayList<>();
+        for (Relation.Scan scan : Trees.scans(filtered)) {
+            if (scan.table() instanceof Stored table) {
+                List<KeyRange> ranges = KeySelection.of(
+                                table.schema(), scan.columns(), conditions.getOrDefault(scan, List.of()))
+                        .ranges();
+                wanted.add(new Snapshots.Wanted(open(table), ranges.isEmpty() ? List.of(KeyRange.ALL) : ranges));
+            }
+        }
+        return new BlockSnapshot(take(wanted, readAt, cancellation));
+    }
+
+    private Snapshot take(List<Snapshots.Wanted> wanted, OptionalLong readAt, Cancellation cancellation) {
+        return readAt.isPresent()
+                ? snapshots.takeAt(readAt.getAsLong(), wanted, cancellation)
+                : snapshots.take(wanted, cancellation);
     }
 
     private Table open(Stored table) {

@@ -1,0 +1,148 @@
+package io.minitable.acceptance.dialect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.minitable.acceptance.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Gives writes with subqueries to a cluster and to a real PostgreSQL. In the cluster another session keeps changing a
+ * column that they do not use, so that rows have to be computed again.
+ */
+class WriteSubqueriesTest {
+    private static final long SEED = Long.getLong("dialect.seed", 1);
+    private static final int STATEMENTS = Integer.getInteger("dialect.queries", 150) / 4;
+    private static final int ROWS = 200;
+    private static final String KEYS =
+            IntStream.range(0, 150).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+
+    private static final List<String> VALUES = List.of(
+            "(SELECT max(n) FROM scored)",
+            "(SELECT sum(n) % 1000 FROM scored)",
+            "(SELECT avg(n) FROM scored)",
+            "(SELECT n FROM scored WHERE id = 7)",
+            "(SELECT n FROM scored ORDER BY n DESC, id LIMIT 1)",
+            "(SELECT o.n FROM scored o WHERE o.id = s.id)",
+            "(SELECT o.n + (SELECT min(n) FROM scored) FROM scored o WHERE o.id = s.id + 1)",
+            "(SELECT count(*) FROM scored o WHERE o.n > s.n)",
+            "(WITH top AS (SELECT max(n) m FROM scored) SELECT (SELECT m FROM top) + m - s.n FROM top)",
+            "cardinality(ARRAY(SELECT n FROM scored WHERE n % 2 = 0))",
+            "CASE WHEN s.id < 0 THEN (SELECT n FROM scored) ELSE 1 END",
+            "CASE WHEN s.id < 0 THEN (SELECT 1 / (n - n) FROM scored WHERE id = 1) ELSE 2 END",
+            "(SELECT max(n) FROM scored WHERE id = NULL)");
+
+    private static final List<String> CONDITIONS = List.of(
+            "true",
+            "s.id IN (" + KEYS + ")",
+            "s.id < 100",
+            "s.n > (SELECT avg(n) FROM scored)",
+            "s.n IN (SELECT n FROM scored GROUP BY n HAVING count(*) > 1)",
+            "s.id IN (SELECT id FROM scored ORDER BY n, id LIMIT 50)",
+            "s.id IN (" + KEYS + ") AND EXISTS (SELECT FROM scored o WHERE o.id = s.id + 1 AND o.n >= s.n)",
+            "s.id = (SELECT min(id) FROM scored WHERE n > 10)",
+            "s.n NOT IN (SELECT n + 1 FROM scored WHERE id BETWEEN 10 AND 20)");
+
+    private static Postgres postgres;
+
+    private final Random random = new Random(SEED);
+
+    @BeforeAll
+    static void start() throws IOException {
+        assumeTrue(Postgres.isInstalled(), "needs .ci/install-postgres");
+        postgres = new Postgres();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        if (postgres != null) {
+            postgres.close();
+        }
+    }
+
+    @Test
+    void subqueriesSeeTheTableAsItWasBeforeTheWrite() throws Exception {
+        List<String> differences = new ArrayList<>();
+        var stop = new AtomicBoolean();
+        var hits = new AtomicLong();
+        try (Pair pair = Pair.connect(postgres);
+                ExecutorService threads = Executors.newSingleThreadExecutor()) {
+            pair.run("CREATE TABLE scored (id integer PRIMARY KEY, n bigint, hits integer DEFAULT 0)");
+            Future<?> other = threads.submit(() -> countHits(stop, hits));
+            try {
+                await().atMost(TestCluster.PATIENCE).until(() -> hits.get() > 0);
+                for (int i = 0; i < STATEMENTS; i++) {
+                    pair.run("INSERT INTO scored SELECT i, i * i % " + (50 + i) + " FROM generate_series(0, "
+                            + (ROWS - 1) + ") i ON CONFLICT (id) DO UPDATE SET n = excluded.n");
+                    String write = write();
+                    differences.addAll(pair.differences(write));
+                    differences.addAll(pair.differences("SELECT id, n FROM scored /* after " + write + " */"));
+                    pair.run("DELETE FROM scored WHERE id >= " + ROWS);
+                }
+            } finally {
+                stop.set(true);
+            }
+            other.get();
+        }
+        assertThat(differences).isEmpty();
+    }
+
+    @Test
+    void aSubqueryThatDrawsValuesIsRunOnce() throws SQLException {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute(
+                "CREATE TABLE drawn (id integer PRIMARY KEY, batch uuid, seen uuid, picked boolean)",
+                "INSERT INTO drawn SELECT generate_series(0, " + ROWS + ")",
+                "UPDATE drawn SET batch = (SELECT gen_random_uuid()), seen = coalesce(seen, (SELECT gen_random_uuid())),"
+                        + " picked = id % 20 IN (SELECT n FROM generate_series(0, 19) n WHERE random() < 0.5)"
+                        + " WHERE id IN (" + KEYS + ")");
+        assertThat(cluster.query("SELECT count(DISTINCT batch), count(DISTINCT seen), bool_and(batch <> seen),"
+                        + " count(DISTINCT id % 20 || picked::text) FROM drawn"))
+                .containsExactly(List.of("1", "1", "t", "20"));
+    }
+
+    private String write() {
+        String returning = " RETURNING s.id, s.n, " + pick(VALUES) + " AS seen";
+        return switch (random.nextInt(4)) {
+            case 0 -> "DELETE FROM scored s WHERE " + pick(CONDITIONS) + returning;
+            case 1 ->
+                "INSERT INTO scored AS s SELECT i, 1 FROM generate_series(50, " + (ROWS + 20) + ") i"
+                        + " ON CONFLICT (id) DO UPDATE SET n = s.n + " + pick(VALUES) + " WHERE " + pick(CONDITIONS)
+                        + returning;
+            default -> "UPDATE scored s SET n = n + " + pick(VALUES) + " WHERE " + pick(CONDITIONS) + returning;
+        };
+    }
+
+    private static boolean countHits(AtomicBoolean stop, AtomicLong hits) throws SQLException {
+        var keys = new Random(SEED);
+        try (Connection connection = TestCluster.shared().connect(1, "minitable");
+                Statement statement = connection.createStatement()) {
+            while (!stop.get()) {
+                statement.execute(
+                        "UPDATE scored SET hits = " + hits.incrementAndGet() + " WHERE id = " + keys.nextInt(ROWS));
+            }
+        }
+        return true;
+    }
+
+    private String pick(List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

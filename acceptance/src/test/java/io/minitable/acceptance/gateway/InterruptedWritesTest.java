@@ -1,0 +1,116 @@
+package io.minitable.acceptance.gateway;
+
+import static io.minitable.acceptance.gateway.Wire.BIND;
+import static io.minitable.acceptance.gateway.Wire.EXECUTE;
+import static io.minitable.acceptance.gateway.Wire.FLUSH;
+import static io.minitable.acceptance.gateway.Wire.SYNC;
+import static io.minitable.acceptance.gateway.Wire.parse;
+import static io.minitable.acceptance.gateway.Wire.query;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
+import io.minitable.node.local.LocalNode;
+import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** What a client is told, and what its next statements meet, when its writes are stopped halfway. */
+class InterruptedWritesTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = TestCluster.start(1, 1, Map.of());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTerminatedSessionOwnsUpToTheWritesOfItsPipeline() throws Exception {
+        cluster.execute("CREATE TABLE ended (id integer PRIMARY KEY)");
+        try (Wire wire = new Wire(cluster)) {
+            wire.send(parse("INSERT INTO ended VALUES (1)"), BIND, EXECUTE, FLUSH)
+                    .readThrough('C');
+            cluster.execute("SELECT pg_terminate_backend(" + wire.processId() + ")");
+            assertThat(wire.readToEnd()).isEqualTo("40003");
+        }
+    }
+
+    @Test
+    void aStoppingGatewayLetsAPipelineAndACopyFinish() throws Exception {
+        cluster.execute("CREATE TABLE stopped (id integer PRIMARY KEY)");
+        LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
+        ProcessHandle process = gateway.process().orElseThrow();
+        try (Wire idle = new Wire(cluster);
+                Wire batch = new Wire(cluster);
+                Wire copy = new Wire(cluster)) {
+            batch.send(parse("INSERT INTO stopped VALUES (1)"), BIND, EXECUTE, FLUSH)
+                    .readThrough('C');
+            copy.send(query("COPY stopped FROM STDIN"), "d3\n").readThrough('G');
+            gateway.signal("TERM");
+            assertThat(idle.readToEnd()).isEqualTo("57P01");
+            batch.send(parse("INSERT INTO stopped VALUES (2)"), BIND, EXECUTE, SYNC);
+            copy.send("d4\n", "c");
+            assertThat(batch.readToEnd()).isEqualTo("1 2 C Z 57P01");
+            assertThat(copy.readToEnd()).isEqualTo("C Z 57P01");
+        } finally {
+            process.onExit().join();
+            cluster.restart();
+        }
+        assertThat(cluster.value("SELECT count(*) FROM stopped")).isEqualTo("4");
+    }
+
+    private interface Attempt {
+        Object run(Sql sql) throws SQLException;
+    }
+
+    @Test
+    void nothingPassesAWriteThatTimedOut() throws Exception {
+        cluster.execute("CREATE TABLE late (id integer PRIMARY KEY)", "CREATE TABLE later (id integer PRIMARY KEY)");
+        requireNothingPasses(sql -> sql.run("INSERT INTO late VALUES (1), (2)"));
+        requireNothingPasses(sql -> Sql.update(sql.prepare("INSERT INTO late VALUES (?)"), 3));
+        requireNothingPasses(sql -> {
+            PreparedStatement batch = sql.prepare("INSERT INTO late VALUES (?)");
+            Sql.with(batch, 4).addBatch();
+            Sql.with(batch, 5).addBatch();
+            return batch.executeBatch();
+        });
+    }
+
+    private static void requireNothingPasses(Attempt write) throws SQLException, IOException {
+        List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
+        try (Sql sql = new Sql(cluster.connect())) {
+            PreparedStatement later = sql.prepare("INSERT INTO later VALUES (?)");
+            sql.run("DELETE FROM late");
+            sql.run("DELETE FROM later");
+            Sql.update(later, 0);
+            Sql.update(sql.prepare("INSERT INTO late VALUES (?)"), 0);
+            sql.run("SET statement_timeout = '2s'");
+            servers.forEach(cluster::pause);
+            try {
+                Sql.fails("40003", () -> write.run(sql));
+                sql.run("SET statement_timeout = '200ms'");
+                // These would give 40003 if they were sent.
+                sql.refuses("57014", "INSERT INTO later VALUES (1)");
+                Sql.fails("57014", () -> Sql.update(later, 2));
+                sql.run("RESET statement_timeout");
+                assertThat(sql.rows("SELECT count(*) FROM pg_tables WHERE tablename = 'late'"))
+                        .isEqualTo("1");
+            } finally {
+                servers.forEach(cluster::resume);
+            }
+            assertThat(sql.run("DELETE FROM late")).isGreaterThan(1);
+            assertThat(sql.rows("SELECT count(*) FROM late")).isEqualTo("0");
+            assertThat(sql.rows("SELECT id FROM later")).isEqualTo("0");
+        }
+    }
+}

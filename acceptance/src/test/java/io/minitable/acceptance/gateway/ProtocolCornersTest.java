@@ -1,0 +1,68 @@
+package io.minitable.acceptance.gateway;
+
+import static io.minitable.acceptance.gateway.Wire.BIND;
+import static io.minitable.acceptance.gateway.Wire.EXECUTE;
+import static io.minitable.acceptance.gateway.Wire.SYNC;
+import static io.minitable.acceptance.gateway.Wire.parse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.acceptance.TestCluster;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+class ProtocolCornersTest {
+    @Test
+    void aParseThatFailsLeavesNoUnnamedStatement() throws Exception {
+        try (Wire wire = new Wire(TestCluster.shared())) {
+            assertThat(wire.send(parse("SELECT 1"), SYNC).readThrough('Z')).isEqualTo("1 Z");
+            assertThat(wire.send(parse("SELEC 2"), SYNC).readThrough('Z')).isEqualTo("42601 Z");
+            assertThat(wire.send(BIND, EXECUTE, SYNC).readThrough('Z')).isEqualTo("26000 Z");
+        }
+    }
+
+    @Test
+    void fetchingNoRowsGivesTheCurrentOne() throws Exception {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("DECLARE pair CURSOR WITH HOLD FOR SELECT n FROM generate_series(1, 2) n ORDER BY n");
+            assertThat(sql.rows("FETCH 0 pair")).isEmpty();
+            assertThat(sql.rows("FETCH 1 pair")).isEqualTo("1");
+            assertThat(sql.rows("FETCH 0 pair")).isEqualTo("1");
+            assertThat(sql.run("MOVE 0 pair")).isEqualTo(1);
+            assertThat(sql.rows("FETCH ALL pair")).isEqualTo("2");
+            assertThat(sql.rows("FETCH 0 pair")).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv"})
+    void aValueThatStartsLikeAByteOrderMarkSurvivesCopy(String format) throws Exception {
+        String table = "marked_" + format;
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE " + table + " (title text PRIMARY KEY)");
+            var data = new StringWriter();
+            sql.connection()
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT '\ufefftitle') TO STDOUT (FORMAT " + format + ")", data);
+            sql.copy("COPY " + table + " FROM STDIN (FORMAT " + format + ")", data.toString());
+            assertThat(sql.rows("SELECT title FROM " + table)).isEqualTo("\ufefftitle");
+        }
+    }
+
+    @Test
+    void anUpsertReturnsItsRowsInTheOrderOfItsInput() throws Exception {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE returned (id integer PRIMARY KEY, n integer, note text)");
+            sql.run("INSERT INTO returned VALUES (2, 0), (4, 0)");
+            assertThat(sql.rows("INSERT INTO returned VALUES (5, 1), (4, 1), (1, 1), (2, 1)"
+                            + " ON CONFLICT (id) DO UPDATE SET n = returned.n + 1 RETURNING id"))
+                    .isEqualTo("5 4 1 2");
+            assertThat(sql.rows("INSERT INTO returned VALUES (7, 1, NULL), (6, 1, 'read first'), (2, 1, NULL)"
+                            + " ON CONFLICT (id) DO UPDATE SET n = excluded.n RETURNING id"))
+                    .isEqualTo("7 6 2");
+        }
+    }
+}

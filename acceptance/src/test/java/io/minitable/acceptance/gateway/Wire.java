@@ -1,0 +1,83 @@
+package io.minitable.acceptance.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.minitable.acceptance.TestCluster;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.StringJoiner;
+
+/** A session that speaks the protocol by hand, and can stop at any message. Each is its type and its body. */
+final class Wire implements AutoCloseable {
+    static final String BIND = "B\0\0\0\0\0\0\0\0";
+    static final String EXECUTE = "E\0\0\0\0\0";
+    static final String FLUSH = "H";
+    static final String SYNC = "S";
+
+    private final Socket socket;
+    private final DataInputStream in;
+    private final DataOutputStream out;
+    private int processId;
+
+    Wire(TestCluster cluster) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort());
+        socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
+        in = new DataInputStream(socket.getInputStream());
+        out = new DataOutputStream(socket.getOutputStream());
+        write("\0\3\0\0user\0minitable\0\0");
+        readThrough('Z');
+    }
+
+    static String parse(String sql) {
+        return "P\0" + sql + "\0\0\0";
+    }
+
+    static String query(String sql) {
+        return "Q" + sql + "\0";
+    }
+
+    int processId() {
+        return processId;
+    }
+
+    Wire send(String... messages) throws IOException {
+        for (String message : messages) {
+            out.write(message.charAt(0));
+            write(message.substring(1));
+        }
+        return this;
+    }
+
+    private void write(String body) throws IOException {
+        out.writeInt(body.length() + Integer.BYTES);
+        out.write(body.getBytes(ISO_8859_1));
+    }
+
+    /** The types of the answers up to one of this type, or to the end. An error is given as its SQLSTATE. */
+    String readThrough(char last) throws IOException {
+        var answers = new StringJoiner(" ");
+        for (int type = in.read(); type >= 0; type = in.read()) {
+            byte[] body = in.readNBytes(in.readInt() - Integer.BYTES);
+            String text = new String(body, ISO_8859_1);
+            answers.add(type == 'E' ? text.split("\0C", -1)[1].substring(0, 5) : Character.toString(type));
+            processId = type == 'K' ? ByteBuffer.wrap(body).getInt() : processId;
+            if (type == last) {
+                break;
+            }
+        }
+        return answers.toString();
+    }
+
+    String readToEnd() throws IOException {
+        return readThrough('\0');
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,11 @@
+# Three corners of the protocol
+
+**Found by** an independent tester (a model). `ProtocolCornersTest` shows each.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After a Parse that failed, Bind and Execute ran the unnamed statement before it, a `DELETE`. | That was replaced only on success. | It is dropped first, so the Bind gives `26000`. |
+| `FETCH 0` gave no row, and `MOVE 0` counted none. | A count of 0 was taken literally. | A cursor keeps its current row, and gives it again. |
+| A round trip through `COPY` dropped U+FEFF from the start of the first value. | `COPY FROM` takes it for a byte-order mark. | `COPY TO` escapes or quotes a line's first value if it starts so. PostgreSQL reads that form alike. |
+
+**Cost.** An open cursor holds one more row.
