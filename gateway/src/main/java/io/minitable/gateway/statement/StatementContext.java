@@ -183,19 +183,29 @@ public final class StatementContext {
             return Rows.of(constants.get());
         }
         QueryResult result = services.queries().open(query, context);
-        // A listing first meets its tablets here, while the statement can still start over with a newer catalog.
-        Rows rows = Rows.of(result::next, result::close).readAhead();
-        for (Notice notice : result.notices()) {
-            if (notice.isWarning()) {
-                session.warn(new SqlState("01000"), notice.message());
-            } else {
-                session.notice(notice.message());
-            }
+        Rows rows = Rows.of(
+                () -> {
+                    result.release().ifPresent(this::send);
+                    return result.next();
+                },
+                result::close);
+        if (result.watermark().isEmpty()) {
+            // A listing first meets its tablets here, while the statement can still start over with a newer catalog.
+            rows = rows.readAhead();
         }
+        result.notices().forEach(this::send);
         result.watermark()
                 .ifPresent(watermark ->
                         session.settings().publish(KnownSettings.LAST_WATERMARK, Long.toString(watermark)));
         return rows;
+    }
+
+    private void send(Notice notice) {
+        if (notice.isWarning()) {
+            session.warn(new SqlState("01000"), notice.message());
+        } else {
+            session.notice(notice.message());
+        }
     }
 
     /** Binds arguments, each cast to its type, for {@link #values}. */

@@ -5,12 +5,13 @@ import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.EngineValues;
-import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.tree.Relation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -36,6 +37,12 @@ final class Answer implements QueryResult {
     private OptionalLong watermark = OptionalLong.empty();
     private boolean isExhausted;
 
+    /** Of a sample's answer, until its first row is sent. */
+    private @Nullable AnswerAge age;
+
+    private Map<Integer, @Nullable Object> ageColumns = Map.of();
+    private boolean isMarkedStale;
+
     Answer(Execution execution, Relation finalQuery, PreparedQuery query, Cancellation cancellation) {
         this.execution = execution;
         Probes.run(finalQuery, query, execution);
@@ -59,11 +66,13 @@ final class Answer implements QueryResult {
     }
 
     /** Makes this the answer of a sample, if it is still fresh enough once its first rows are there. */
-    Freshness certify(SampleView view, ReadSettings settings) {
+    Freshness certify(AnswerAge answerAge) {
         computeAhead();
-        Freshness freshness = Freshness.ofAnswer(view, settings);
+        Freshness freshness = answerAge.whenComputed();
+        age = answerAge;
+        isMarkedStale = freshness.isStale();
         notices.addFirst(freshness.notice(query.origins().largestRate()));
-        watermark = OptionalLong.of(view.watermark());
+        watermark = OptionalLong.of(freshness.watermark());
         Set<Caveat> caveats = query.estimates().caveats();
         if (caveats.contains(Caveat.AT_EXTREME)
                 && query.estimates().hasSupport()
@@ -119,19 +128,33 @@ final class Answer implements QueryResult {
     }
 
     @Override
+    public Optional<Notice> release() {
+        if (age == null) {
+            return Optional.empty();
+        }
+        Freshness freshness = age.whenSent();
+        ageColumns = age.columnsAt(freshness);
+        age = null;
+        return Optional.of(freshness.notice(query.origins().largestRate()))
+                .filter(_ -> freshness.isStale() && !isMarkedStale);
+    }
+
+    @Override
     public OptionalLong watermark() {
         return watermark;
     }
 
     @Override
     public @Nullable Object @Nullable [] next() {
+        release().ifPresent(notices::add);
         var row = ahead.isEmpty() ? compute() : ahead.remove();
         if (row == null) {
             return null;
         }
         @Nullable Object[] values = new Object[query.columns().size()];
         for (int i = 0; i < values.length; i++) {
-            values[i] = EngineValues.toSql(row[i], query.columns().get(i).type());
+            values[i] = EngineValues.toSql(
+                    ageColumns.getOrDefault(i, row[i]), query.columns().get(i).type());
         }
         return values;
     }

@@ -41,13 +41,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
 public final class ClusterQueryRunner implements QueryRunner {
+    private static final int MAX_RUNS_FOR_AN_AGE = 3;
+
     private final Cluster cluster;
     private final Engines engines;
     private final WatermarkReader watermarks;
@@ -105,7 +106,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     private Answer open(PreparedQuery query, QueryContext context) {
         if (query.origins().rates().isEmpty()) {
-            return engines.start(context.cancellation(), execution -> answer(query, null, execution, context));
+            return engines.start(context.cancellation(), execution -> ofSource(query, execution, context));
         }
         return requireNonNull(panelTime.record(() -> openSamples(query, context)));
     }
@@ -121,6 +122,25 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     private Answer readSamples(
             PreparedQuery query, Map<StoredColumn, ColumnTail> tails, SampleView view, QueryContext context) {
+        long allowanceMillis = AnswerAge.FIRST_ALLOWANCE_MILLIS;
+        for (int run = 1; ; run++) {
+            try {
+                return readSamples(query, tails, view, allowanceMillis, context);
+            } catch (AnswerAge.Understated failure) {
+                if (run == MAX_RUNS_FOR_AN_AGE) {
+                    throw failure;
+                }
+                allowanceMillis = failure.allowanceMillis();
+            }
+        }
+    }
+
+    private Answer readSamples(
+            PreparedQuery query,
+            Map<StoredColumn, ColumnTail> tails,
+            SampleView view,
+            long allowanceMillis,
+            QueryContext context) {
         return engines.start(context.cancellation(), execution -> {
             PreparedQuery informed = Surveyor.of(view.reading())
                     .inform(
@@ -129,10 +149,10 @@ public final class ClusterQueryRunner implements QueryRunner {
                             read -> samples.fetch(read, view, context.cancellation()),
                             plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
             try {
-                return answer(informed, view, execution, context);
+                return ofSamples(informed, view, allowanceMillis, execution, context);
             } catch (Rounds.NoRoom _) {
                 execution.closeFeeds();
-                return answer(informed.withoutRoom(), view, execution, context);
+                return ofSamples(informed.withoutRoom(), view, allowanceMillis, execution, context);
             }
         });
     }
@@ -168,33 +188,44 @@ public final class ClusterQueryRunner implements QueryRunner {
         });
     }
 
-    private Answer answer(PreparedQuery query, @Nullable SampleView view, Execution execution, QueryContext context) {
-        Plan plan = Sides.feedEither(
-                execution,
-                view == null ? Optional.empty() : query.joinedPlan(view.watermark()),
-                () -> query.plan(view == null ? null : view.watermark()),
-                chosen -> feed(execution, chosen, query, view, context));
-        Freshness freshness = view == null ? null : Freshness.ofAnswer(view, context.settings());
-        var answer = new Answer(
-                execution, PreparedQuery.withAge(plan.finalQuery(), freshness), query, context.cancellation());
-        if (view != null && freshness != null) {
-            Freshness certified = answer.certify(view, context.settings());
-            if (certified.isStale() && !freshness.isStale() && PreparedQuery.asksIfStale(plan.finalQuery())) {
-                throw SqlState.TOO_STALE.error(
-                        "the answer became stale after minitable_stale() was computed as false",
-                        "Run the query again, or raise minitable.max_staleness.");
-            }
-            if (context.settings().readAt().isEmpty()) {
-                remember(view.watermark(), query, answer, context);
-                answerAge.record(certified.ageMillis(), TimeUnit.MILLISECONDS);
-            }
-        } else if (execution.usesEngine()
+    private Answer ofSource(PreparedQuery query, Execution execution, QueryContext context) {
+        Plan plan = query.plan(null);
+        feed(execution, new JoinedPlan(plan), query, null, context);
+        var answer =
+                new Answer(execution, PreparedQuery.withAge(plan.finalQuery(), null), query, context.cancellation());
+        if (execution.usesEngine()
                 || plan.reads().stream()
                         .anyMatch(read -> read instanceof Read.Partial partial
                                 && partial.fragment().aggregated())) {
             answer.computeAhead();
         }
         return answer;
+    }
+
+    private Answer ofSamples(
+            PreparedQuery query, SampleView view, long allowanceMillis, Execution execution, QueryContext context) {
+        Relation finalQuery = Sides.feedEither(
+                        execution,
+                        query.joinedPlan(view.watermark()),
+                        () -> query.plan(view.watermark()),
+                        chosen -> feed(execution, chosen, query, view, context))
+                .finalQuery();
+        var age = new AnswerAge(
+                view, context.settings(), finalQuery, allowanceMillis, row -> rowOf(row, context.cancellation()));
+        var answer =
+                new Answer(execution, PreparedQuery.withAge(finalQuery, age.assumed()), query, context.cancellation());
+        Freshness certified = answer.certify(age);
+        if (context.settings().readAt().isEmpty()) {
+            remember(view.watermark(), query, answer, context);
+            answerAge.record(certified.ageMillis(), TimeUnit.MILLISECONDS);
+        }
+        return answer;
+    }
+
+    /** The one row of a query that reads no table. */
+    private @Nullable Object[] rowOf(Relation query, Cancellation cancellation) {
+        return engines.start(cancellation, local -> Surveyor.run(new Plan(List.of(), query), local))
+                .getFirst();
     }
 
     private void feed(
@@ -243,10 +274,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
-        Fragment folded = constants.fold(
-                read.fragment(),
-                query -> engines.start(cancellation, local -> Surveyor.run(new Plan(List.of(), query), local))
-                        .getFirst());
+        Fragment folded = constants.fold(read.fragment(), query -> rowOf(query, cancellation));
         return new Rounds(twoRoundRows, round -> samples.fetch(round, view, cancellation))
                 .fetch(
                         read.with(folded),

@@ -68,6 +68,11 @@ record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isS
         return this;
     }
 
+    /** A bound on the age in so many milliseconds. */
+    Freshness olderBy(long millis) {
+        return new Freshness(watermark, ageMillis + millis, isAgeKnown, isStale, limit);
+    }
+
     Notice notice(Rate rate) {
         return new Notice(
                 isStale, "sample=" + rate + " watermark=" + watermark + " age_ms=" + ageMillis + " stale=" + isStale);

@@ -150,13 +150,9 @@ record PreparedQuery(
     /** The plan's final query, given what is known of the answer's age once the rows have been read. */
     static Relation withAge(Relation finalQuery, @Nullable Freshness freshness) {
         return fill(
-                fill(finalQuery, "minitable_age_ms", freshness == null ? null : freshness.ageMillis()),
-                "minitable_stale",
+                fill(finalQuery, AgeUses.AGE, freshness == null ? null : freshness.ageMillis()),
+                AgeUses.STALE,
                 freshness == null ? null : freshness.isStale());
-    }
-
-    static boolean asksIfStale(Relation finalQuery) {
-        return !fill(finalQuery, "minitable_stale", true).equals(fill(finalQuery, "minitable_stale", false));
     }
 
     private static Relation fill(Relation query, String function, @Nullable Object value) {

@@ -1,6 +1,7 @@
 package io.minitable.sql.execute;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 public interface QueryResult extends AutoCloseable {
     /** What to tell the client before the first row. */
     List<Notice> notices();
+
+    /**
+     * Judges a sample's answer again just before its first row is sent, which a cursor may put off. It fails if the answer is
+     * then too stale, or gives a warning if it has become so and is to be marked. Later calls do nothing.
+     */
+    Optional<Notice> release();
 
     /** The watermark, if the query read a sample. */
     OptionalLong watermark();
