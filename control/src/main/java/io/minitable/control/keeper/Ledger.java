@@ -26,6 +26,12 @@ final class Ledger {
                 .getAgedSince();
     }
 
+    long history(long tableId) {
+        return watermarks
+                .getOrDefault(tableId, WatermarkRecord.getDefaultInstance())
+                .getHistory();
+    }
+
     void apply(WatermarkRecords command, CatalogEditor editor) {
         for (WatermarkRecord record : command.getTablesList()) {
             editor.catalog().table(record.getTableId()).ifPresent(table -> {

@@ -50,6 +50,7 @@ public final class WatermarkKeeper implements ControlPlugin {
     private final Loop loop;
     private final Ledger ledger = new Ledger();
     private final Reports reports;
+    private final Doubts doubts;
     private final LagMeter lag;
     private final SortedSet<Long> tablesToJudge = new TreeSet<>();
     private final List<Poll> polls = new ArrayList<>();
@@ -66,6 +67,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         this.loop = context.environment().loop();
         this.lag = new LagMeter(context.environment().meters(), "published");
         this.reports = new Reports(loop);
+        this.doubts = new Doubts(context, ledger, reports);
         context.serve(KeeperMethods.REPORT_FRONTIERS, report -> CompletableFuture.completedFuture(take(report)));
         context.serve(KeeperMethods.READ_WATERMARKS, this::read);
         context.serve(
@@ -132,18 +134,23 @@ public final class WatermarkKeeper implements ControlPlugin {
     public void follow() {
         leading = false;
         reports.clear();
+        doubts.forget();
         tablesToJudge.clear();
         List.copyOf(polls).forEach(poll -> Futures.complete(poll.over));
     }
 
     private FrontierReportReply take(FrontierReport report) {
         reports.put(report);
+        var _ = doubts.history();
         FrontierReportReply.Builder reply = FrontierReportReply.newBuilder();
         for (ReplicaReport replica : report.getReplicasList()) {
             context.catalog().table(replica.getTableId()).ifPresent(table -> {
                 tablesToJudge.add(table.id());
                 if (hasWatermark(table)) {
                     reply.putWatermarks(table.id(), ledger.watermark(table.id()));
+                }
+                if (doubts.covers(table.descriptor())) {
+                    reply.addDoubtfulTableIds(table.id());
                 }
             });
         }
@@ -178,10 +185,12 @@ public final class WatermarkKeeper implements ControlPlugin {
         return WatermarkRule.next(
                         table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()))
                 .filter(record -> record.getWatermark() <= context.clock().getNowMicros())
-                .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()));
+                .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()))
+                .map(record -> doubts.stamp(record, table.descriptor()));
     }
 
     private CompletableFuture<WatermarkReply> read(WatermarkRequest request) {
+        doubts.noteReached(request.getReachedMicros());
         return waitFor(pastEarlierLeaders(request))
                 .thenCompose(_ -> waitFor(request))
                 .thenCompose(_ -> context.confirmLeadership())
@@ -194,7 +203,7 @@ public final class WatermarkKeeper implements ControlPlugin {
                 });
     }
 
-    /** Controllers that were restored or forced have forgotten the latest watermarks, and cannot tell that they have. */
+    /** A new leader may have yet to hear that it has forgotten the latest watermarks. A newer one also spares a refusal. */
     private WatermarkRequest pastEarlierLeaders(WatermarkRequest request) {
         Duration left = HOLD.minusNanos(loop.nanoTime() - ledSinceNanos);
         if (left.isNegative()) {
@@ -231,7 +240,12 @@ public final class WatermarkKeeper implements ControlPlugin {
     }
 
     private boolean hasReached(WatermarkRequest request) {
-        return request.getTableIdsList().stream().allMatch(id -> ledger.watermark(id) >= request.getMinimum());
+        return request.getTableIdsList().stream()
+                .allMatch(id -> ledger.watermark(id) >= request.getMinimum()
+                        && context.catalog()
+                                .table(id)
+                                .filter(table -> doubts.covers(table.descriptor()))
+                                .isEmpty());
     }
 
     private TableWatermark describe(long tableId) {
@@ -248,6 +262,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         if (ready.isEmpty()) {
             return message.build();
         }
+        message.setInDoubt(doubts.covers(table));
         message.getReadyBuilder().setLast(ready.getLast().getHashes().getLast());
         for (ShardDescriptor shard : WatermarkRule.servingShards(table)) {
             message.setRows(message.getRows() + reports.rows(shard));

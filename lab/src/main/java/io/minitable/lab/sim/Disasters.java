@@ -118,11 +118,8 @@ final class Disasters {
         List<SimulatedNode> victims = List.copyOf(backups.keySet());
         begin("restore", victims);
         boolean controllersForget = victims.containsAll(cluster.nodes(NodeRole.CONTROLLER));
-        if (controllersForget) {
-            rescuer.excuses().controllersWentBack();
-            if (victims.stream().anyMatch(victim -> victim.role() == NodeRole.TABLET)) {
-                excuseWhatNoSurvivorKnows(before, victims);
-            }
+        if (controllersForget && victims.stream().anyMatch(victim -> victim.role() == NodeRole.TABLET)) {
+            excuseWhatNoSurvivorKnows(before, victims);
         }
         Consumer<SimulatedNode> stop = anyStop();
         (random.nextBoolean() && !controllersForget ? cluster.nodes() : victims).forEach(stop);

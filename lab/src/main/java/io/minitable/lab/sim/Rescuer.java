@@ -82,7 +82,7 @@ final class Rescuer {
     void forceControllers(SimulatedNode survivor) {
         survivor.controller().forceToken().ifPresent(token -> {
             note.accept("force the controllers from " + token);
-            excuses.controllersWentBack();
+
             survivor.stop();
             survivor.reviveWith(Map.of("controller.force_recovery", token));
         });

@@ -278,7 +278,8 @@ class LostHistoryTest {
         restore();
         scene.runSeconds(4);
 
-        assertThat(scene.watermark()).isLessThan(ahead);
+        assertThat(scene.status().getWatermark().getWatermark()).isLessThan(ahead);
+        assertThatThrownBy(scene::watermark).hasMessageContaining("may have forgotten");
     }
 
     @Test

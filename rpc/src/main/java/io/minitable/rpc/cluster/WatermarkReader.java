@@ -65,7 +65,7 @@ public final class WatermarkReader {
     private CompletableFuture<WatermarkReading> poll(
             WatermarkReading latest, Collection<Long> tableIds, long minimum, long deadlineNanos) {
         Duration wait = Duration.ofNanos(Math.min(deadlineNanos - loop.nanoTime(), LONGEST_POLL.toNanos()));
-        if (wait.toMillis() <= 0 || tableIds.stream().allMatch(id -> latest.watermark(id) >= minimum)) {
+        if (wait.toMillis() <= 0 || tableIds.stream().allMatch(id -> latest.hasReached(id, minimum))) {
             return CompletableFuture.completedFuture(latest);
         }
         WatermarkRequest request = WatermarkRequest.newBuilder()
@@ -106,7 +106,10 @@ public final class WatermarkReader {
 
     private CompletableFuture<WatermarkReading> call(WatermarkRequest request, Duration timeout) {
         long sentNanos = loop.nanoTime();
-        return controllers.call(KeeperMethods.READ_WATERMARKS, request, timeout).thenCompose(reply -> {
+        WatermarkRequest dated = request.toBuilder()
+                .setReachedMicros(cluster.clock().lowerBoundMicros())
+                .build();
+        return controllers.call(KeeperMethods.READ_WATERMARKS, dated, timeout).thenCompose(reply -> {
             cluster.clock().observe(reply.getClock(), sentNanos);
             return catalogFrom(reply.getCatalogVersion())
                     .thenApply(catalog -> new WatermarkReading(reply, catalog, cluster.clock()));

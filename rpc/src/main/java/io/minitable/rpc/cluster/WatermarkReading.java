@@ -1,6 +1,7 @@
 package io.minitable.rpc.cluster;
 
 import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.TableWatermark;
 import io.minitable.protocol.WatermarkReply;
 import io.minitable.rpc.Messages;
@@ -30,8 +31,21 @@ public final class WatermarkReading {
         return table.hasReady() && Messages.band(table.getReady()).encloses(rate.hashes());
     }
 
-    /** The table's watermark, which counts only for the rates that are {@link #isReady ready}. */
+    /** Whether the table has a watermark of at least this. */
+    public boolean hasReached(long tableId, long minimum) {
+        return !table(tableId).getInDoubt() && table(tableId).getWatermark() >= minimum;
+    }
+
+    /** The table's watermark, which counts only for the rates that are {@link #isReady ready}. Fails with 57P03 if it is in doubt. */
     public long watermark(long tableId) {
+        if (table(tableId).getInDoubt()) {
+            throw SqlState.UNAVAILABLE.error(
+                    "the controllers may have forgotten the latest watermark of table \"%s\", and it has had no newer one"
+                            .formatted(catalog.table(tableId)
+                                    .map(Catalog.Table::name)
+                                    .orElse("")),
+                    "They were restarted, restored or forced. minitable.samples says what holds the watermark back.");
+        }
         return table(tableId).getWatermark();
     }
 

@@ -38,6 +38,7 @@ final class FrontierReporter {
     private final Intake intake;
     private final ClusterClock clock;
     private final LagMeter lag;
+    private final ServedBounds served = new ServedBounds();
     private List<Coverage.Window> reported = List.of();
     private Map<Long, Long> watermarks = Map.of();
     private boolean scheduled;
@@ -142,15 +143,16 @@ final class FrontierReporter {
                 .setNodeId(environment.self().getId())
                 .setCatchingUp(intake.isCatchingUp());
         replicas.all().forEach(replica -> describe(replica, report));
-        controllers
-                .call(KeeperMethods.REPORT_FRONTIERS, report.build(), ATTEMPT, TIMEOUT)
-                .whenComplete((reply, failure) -> {
-                    inFlight = false;
-                    if (failure == null) {
-                        watermarks = reply.getWatermarksMap();
-                    }
-                    reportIfMoved();
-                });
+        served.stamp(report);
+        FrontierReport sent = report.build();
+        controllers.call(KeeperMethods.REPORT_FRONTIERS, sent, ATTEMPT, TIMEOUT).whenComplete((reply, failure) -> {
+            inFlight = false;
+            if (failure == null) {
+                watermarks = reply.getWatermarksMap();
+                served.answered(sent, reply);
+            }
+            reportIfMoved();
+        });
     }
 
     private void measureLag(List<Coverage.Window> windows) {

@@ -81,9 +81,9 @@ final class WatermarkChoice {
         return settings.readAt().isPresent() || pin == null ? settings.readAt() : pin.watermark();
     }
 
-    /** The watermarks as they are now. Fails with 55000 unless each table has a ready sample that is large enough. */
+    /** The watermarks as they are now, once they are beyond doubt. Fails with 55000 unless each table has a ready sample that is large enough. */
     WatermarkReading current() {
-        return requireReady(context.cancellation().await(reader.read(tableIds, atLeastBriefly(remaining()))));
+        return requireReady(context.cancellation().await(reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining()))));
     }
 
     /**

@@ -8,17 +8,11 @@ import java.util.List;
 /** What a history need not get right: the keys whose loss the operator knows of, or that no node could know of. */
 public final class Excuses {
     private final List<Keys> excused = new ArrayList<>();
-    private boolean controllersWentBack;
 
     private record Keys(long tableId, KeyRange range) {}
 
     public void add(long tableId, KeyRange keys) {
         excused.add(new Keys(tableId, keys));
-    }
-
-    /** They have then forgotten the latest watermarks. */
-    public void controllersWentBack() {
-        controllersWentBack = true;
     }
 
     public boolean coversAnyKey() {
@@ -27,9 +21,5 @@ public final class Excuses {
 
     boolean covers(long tableId, Key key) {
         return excused.stream().anyMatch(keys -> keys.tableId == tableId && keys.range.contains(key));
-    }
-
-    boolean coversFallingWatermarks() {
-        return controllersWentBack;
     }
 }

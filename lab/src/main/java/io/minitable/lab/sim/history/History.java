@@ -151,9 +151,7 @@ public final class History {
                             .toList());
             HonestAges.check(keys.values(), watermarks.getOrDefault(tableId, List.of()));
         });
-        if (!excuses.coversFallingWatermarks()) {
-            watermarks.values().forEach(RisingWatermarks::check);
-        }
+        watermarks.values().forEach(RisingWatermarks::check);
     }
 
     private NavigableMap<Key, KeyHistory> table(long tableId) {

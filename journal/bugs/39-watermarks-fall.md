@@ -1,0 +1,26 @@
+# Watermarks fell after the controllers were restored
+
+**Found by** an independent check (a model) in an earlier round, after which the manual allowed it. An independent tester (a model) showed it again on real processes.
+
+**How it showed.** All controllers came back from copies a few seconds old, while a table's tablet had no majority. With `on_stale = 'mark'`, ten of ten
+reads gave a watermark 3.8 s below one that had already been returned, and lacked rows that it had shown.
+
+**Cause.** A new leader of the controllers waited 3 s for a newer watermark, and then answered with the one that it had.
+
+**Fix.** Controllers cannot tell a restart of all three from a restore, so either begins a new history, as a force does (`Doubts`). Each watermark records the
+history in which it is known to be the highest. One from an earlier history is in doubt: queries wait, and then fail with `57P03`. The doubt ends in two ways.
+
+- The watermark passes the time at which the new history was noticed.
+- Both replicas of one shard report a bound that is no higher (`ServedBounds`). Each bound covers a watermark that was beyond doubt, and all the frontiers that its process has reported since.
+  So a stuck table is still answered, marked, when only the controllers restarted.
+
+A request also carries the time that its caller's clock has reached. A keeper that is behind it was restored with its memory, and doubts its watermarks at once.
+
+The simulator used to switch its check of watermarks off once the controllers had gone back or were forced. It now checks them always.
+`LostHistoryTest.controllersThatWentBackGiveOutNoWatermarkAheadOfTheirClock` demanded the lower watermark as an answer. It now finds it in the status, and demands a refusal.
+
+**Cost.** After controllers and sample servers have all restarted, a stuck table is refused even under `on_stale = 'mark'` or `read_at`. Records and reports have new fields, and old ones replay unchanged.
+
+**Left.** The bound misses a shard's replicas if both were paused, replaced and resumed within the forgotten history. The restore with memory has no test, since the simulator cannot stage it.
+
+**Test.** `ForgottenWatermarkTest`, and `RisingWatermarks` in every seed.
