@@ -80,3 +80,4 @@ format('%5s|%-8s|%2$3L|%%', t, v), to_char(n, 'FM9999990.00" kB"'), to_char(s, '
 to_char(n, 'S9999990.0%'), to_char(n, 'FMS9,999,990.99'), to_char(s, '999S'), to_char(s, '9,999MI'), to_char(n, 'FM990.00MI'), to_char(n, '9,990.00PR'), to_char(s, 'FM999PR')
 s <> 0 and n / s > 1, s = 0 or 100 / s > 3, s > 0 and n > 0 and 7 / (s * n) > 0.1, s <> 0 and 7 % s = 1
 t ~ '^\d{1,4}$' and t::int > 1, s > 0 and ln(s) > 1, s < 0 or sqrt(s) > 2
+tz at time zone (case when id % 2 = 0 then 'utc' else 'europe/PARIS' end), ts at time zone (case when id % 2 = 0 then 'Etc/GMT+3' else 'Asia/Kolkata' end)

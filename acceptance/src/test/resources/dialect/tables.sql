@@ -9,3 +9,4 @@ create table hits (account_id bigint, at timestamptz, kind text, path text, agen
 create table sales (id uuid primary key, account_id bigint, sku text, qty integer, price numeric(10,2), discount numeric(5,4), fx double precision, state text, placed timestamp, shipped timestamp)
 create table products (sku text primary key, title text, category text, cost numeric(10,2), weight real)
 create table terms (id integer primary key, account_id bigint, starts date, ends date, mrr numeric(9,2), seats smallint)
+create table padded (id integer primary key, c char(3), wide char(5), v varchar(4), t text)

@@ -1,6 +1,7 @@
 package io.minitable.engine;
 
 import io.minitable.engine.function.JavaFunction;
+import io.minitable.engine.function.ZoneFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -60,6 +61,7 @@ public final class Engine implements AutoCloseable {
             var engine = new Engine((DuckDBConnection) connection, home);
             engine.lockDown(files);
             JavaFunction.defineAll(connection);
+            ZoneFunction.defineAll(connection);
             unlinkUnpackedLibrary();
             return engine;
         } catch (IOException e) {

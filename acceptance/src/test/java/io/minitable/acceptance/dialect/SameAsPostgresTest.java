@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Lists;
 import io.minitable.acceptance.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -13,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +36,7 @@ import org.postgresql.util.PSQLException;
 class SameAsPostgresTest {
     /** The tables "langs" and "products" have no sample, so they are read whole beside the others. */
     private static final List<String> SAMPLED_TABLES =
-            List.of("mixed", "docs", "orders", "links", "vacant", "accounts", "hits", "sales", "terms");
+            List.of("mixed", "docs", "orders", "links", "vacant", "accounts", "hits", "sales", "terms", "padded");
 
     private static final Pattern SAMPLED_SCAN = Pattern.compile(
             "\\b(?:" + String.join("|", SAMPLED_TABLES) + ")\\b(?<!'docs|'orders)(?: (?!on\\b)[a-z]{1,2}\\b)?");
@@ -194,6 +196,99 @@ class SameAsPostgresTest {
             }
             assertThat(Answer.read(expected.executeQuery()).differenceFrom(Answer.read(actual.executeQuery()), sql))
                     .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void thePaddingOfCharactersCountsJustWherePostgresCountsIt(Reading reading) throws SQLException {
+        Random random = new Random(SEED * 31 + reading.name().hashCode());
+        List<String> queries = IntStream.range(0, RANDOM_QUERIES)
+                .mapToObj(number ->
+                        RandomPadding.query(random, RandomPadding.FORMS.get(number % RandomPadding.FORMS.size())))
+                .toList();
+        assertSameWhereAnswered(reading, queries, 0.9);
+    }
+
+    @Test
+    void constantsAreFoldedByTheirTypes() throws SQLException {
+        Random random = new Random(SEED);
+        List<String> queries = Stream.concat(
+                        RandomConstants.ofOneValue(),
+                        Stream.generate(() -> RandomConstants.ofTwoValues(random))
+                                .limit(5L * RANDOM_QUERIES))
+                .toList();
+        assertSameWhereAnswered(Reading.WHOLE_SAMPLE, queries, 0.25);
+    }
+
+    /** Leaves out the queries that PostgreSQL rejects and those that are refused, so long as this share of them remains. */
+    private static void assertSameWhereAnswered(Reading reading, List<String> queries, double share)
+            throws SQLException {
+        List<Outcome> answered = ask(reading, queries)
+                .filter(outcome -> outcome.expected.error() == null
+                        && !outcome.actual.state().matches("0A000|42883"))
+                .toList();
+        assertThat(answered).hasSizeGreaterThan((int) (queries.size() * share));
+        assertThat(answered.stream().flatMap(outcome -> outcome.difference().stream()))
+                .isEmpty();
+    }
+
+    /** The years are those on which all recent releases of the zones' rules agree. */
+    @ParameterizedTest
+    @EnumSource
+    void everyNamedZoneHasTheSameLocalTimes(Reading reading) throws SQLException {
+        String sql = """
+                select z, count(*), sum(extract(epoch from tz at time zone z)), sum(extract(epoch from ts at time zone z))
+                from mixed m, unnest(array['%s']) z where tz between '2000-01-01' and '2025-01-01' and ts between '2000-01-01' and '2025-01-01'
+                group by z order by z""".formatted(String.join("', '", regions()));
+        assertSameText(reading, List.of(sql));
+    }
+
+    /** The binder converts a constant, and a server a column. They must agree, whatever the rules are. */
+    @ParameterizedTest
+    @EnumSource(names = {"SOURCE", "WHOLE_SAMPLE"})
+    void everyNamedZoneHasOneSetOfRules(Reading reading) throws SQLException {
+        String agrees = """
+                bool_and((timestamptz '2030-01-15 12:00+00' + (id - id) * interval '1 hour') at time zone '%1$s' = timestamptz '2030-01-15 12:00+00' at time zone '%1$s'
+                    and (timestamp '2030-07-15 12:00' + (id - id) * interval '1 hour') at time zone '%1$s' = timestamptz '2030-07-15 12:00 %1$s') as "%1$s"
+                """;
+        try (Connection minitable = cluster.connect()) {
+            execute(minitable, List.of("set timezone = 'UTC'", "set minitable.sample = '" + reading.rate + "'"));
+            for (List<String> zones : Lists.partition(regions(), 50)) {
+                String sql = zones.stream()
+                        .map(agrees::formatted)
+                        .collect(Collectors.joining(", ", "select ", " from padded"));
+                assertThat(TestCluster.query(minitable, sql).getFirst())
+                        .as("%s", zones)
+                        .containsOnly("t");
+            }
+        }
+    }
+
+    /** Vancouver gave up its winter time after the table of JDK 25 was made. */
+    @ParameterizedTest
+    @EnumSource(names = {"SOURCE", "WHOLE_SAMPLE"})
+    void theRulesOfZonesAreNotThoseOfTheJdk(Reading reading) throws SQLException {
+        try (Connection minitable = cluster.connect()) {
+            execute(
+                    minitable,
+                    List.of("set timezone = 'america/vancouver'", "set minitable.sample = '" + reading.rate + "'"));
+            assertThat(TestCluster.query(minitable, """
+                    select distinct current_setting('timezone'), at, at::text, extract(hour from at), date_trunc('day', at) = '2027-01-07'
+                    from (select to_timestamp(1799389800 + id - id) as at from padded) t"""))
+                    .containsExactly(List.of(
+                            "America/Vancouver", "2027-01-07 23:30:00-07", "2027-01-07 23:30:00-07", "23", "t"));
+        }
+    }
+
+    private static List<String> regions() throws SQLException {
+        try (Connection reference = postgres.connect();
+                Connection minitable = cluster.connect()) {
+            String sql = "select name from pg_timezone_names where name like '%/%' order by 1";
+            List<List<String>> shared = new ArrayList<>(TestCluster.query(minitable, sql));
+            shared.retainAll(TestCluster.query(reference, sql));
+            assertThat(shared).hasSizeGreaterThan(500);
+            return shared.stream().map(List::getFirst).toList();
         }
     }
 

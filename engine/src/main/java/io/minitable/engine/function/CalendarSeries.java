@@ -38,10 +38,6 @@ record CalendarSeries(ZoneId zone, int months, int days, long micros) {
     private Instant moved(Instant instant, Period period) {
         return period.isZero()
                 ? instant
-                : LocalDateTime.ofInstant(instant, zone)
-                        .plus(period)
-                        .atZone(zone)
-                        .withLaterOffsetAtOverlap()
-                        .toInstant();
+                : Regions.toInstant(LocalDateTime.ofInstant(instant, zone).plus(period), zone);
     }
 }

@@ -12,7 +12,6 @@ import io.minitable.core.json.JsonbWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
@@ -34,12 +33,14 @@ public enum JavaFunction {
 
     /** A {@link CalendarSeries}: its four components, and then the three arguments of its method. */
     CALENDAR_SERIES(given -> new CalendarSeries(
-                    ZoneId.of(given[0]),
+                    Regions.named(given[0]),
                     Integer.parseInt(given[1]),
                     Integer.parseInt(given[2]),
                     Long.parseLong(given[3]))
             .between(Long.parseLong(given[4]), Long.parseLong(given[5]), Long.parseLong(given[6]))),
 
+    /** The {@linkplain ZoneFunction#numberOf number} of a named time zone. */
+    ZONE_NUMBER(given -> Integer.toString(ZoneFunction.numberOf(given[0]))),
     /** The digits of a {@linkplain Recipes recipe}. */
     NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),
     NUMERIC_SCALE(given -> Integer.toString(Recipes.evaluate(given[0]).scale())),

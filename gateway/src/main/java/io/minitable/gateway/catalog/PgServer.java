@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.catalog.PgRelations.table;
 import static io.minitable.gateway.statement.Rows.row;
 
+import io.minitable.engine.function.Regions;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.Setting;
@@ -12,12 +13,12 @@ import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.value.Interval;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +29,7 @@ final class PgServer {
     private static final long FIRST_DATABASE_OID = 5;
     private static final long BUILT_IN_USER_OID = 10;
     private static final long FIRST_USER_OID = 1L << 31;
-    private static final DateTimeFormatter ZONE_ABBREVIATION = DateTimeFormatter.ofPattern("z", Locale.US);
+    private static final DateTimeFormatter OFFSET = DateTimeFormatter.ofPattern("x", Locale.US);
 
     static final List<SystemTable> TABLES = List.of(
             table(
@@ -67,7 +68,7 @@ final class PgServer {
                     "pg_timezone_names",
                     "name text, abbrev text, utc_offset interval, is_dst bool",
                     view -> Rows.map(
-                            new TreeSet<>(ZoneId.getAvailableZoneIds()),
+                            Regions.names(),
                             name -> zone(name, view.session().transaction().start()))),
             table(
                     "pg_settings",
@@ -85,12 +86,22 @@ final class PgServer {
     }
 
     private static @Nullable Object[] zone(String name, Instant now) {
-        ZonedDateTime there = now.atZone(ZoneId.of(name));
+        ZonedDateTime there = now.atZone(Regions.named(name));
         return row(
                 name,
-                ZONE_ABBREVIATION.format(there),
+                abbreviation(name, there),
                 new Interval(0, 0, TimeUnit.SECONDS.toMicros(there.getOffset().getTotalSeconds())),
-                there.getZone().getRules().isDaylightSavings(now));
+                Regions.isSummer(name, now));
+    }
+
+    /** Only the JDK has abbreviations. Where its rules are outdated, so is the abbreviation. */
+    private static String abbreviation(String name, ZonedDateTime there) {
+        TimeZone known = TimeZone.getTimeZone(name);
+        long millis = there.toInstant().toEpochMilli();
+        return known.getOffset(millis)
+                        == TimeUnit.SECONDS.toMillis(there.getOffset().getTotalSeconds())
+                ? known.getDisplayName(known.getOffset(millis) != known.getRawOffset(), TimeZone.SHORT, Locale.US)
+                : OFFSET.format(there);
     }
 
     /** Each rate of a sample is listed as a database, so that a tool can offer it. */

@@ -1,6 +1,7 @@
 package io.minitable.gateway.settings;
 
 import io.minitable.core.Rate;
+import io.minitable.engine.function.Regions;
 import io.minitable.sql.value.TimeZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -131,7 +132,7 @@ public final class KnownSettings {
 
     private static String timeZone(String name) {
         ZoneId zone = TimeZones.parse(name);
-        return zone instanceof ZoneOffset ? name : zone.getId();
+        return zone instanceof ZoneOffset ? name : Regions.nameOf(zone);
     }
 
     private static String dateStyle(String value) {

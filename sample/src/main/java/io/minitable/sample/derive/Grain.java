@@ -2,6 +2,7 @@ package io.minitable.sample.derive;
 
 import com.google.common.math.LongMath;
 import io.minitable.core.Micros;
+import io.minitable.engine.function.Regions;
 import io.minitable.sql.function.Quotient;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
@@ -34,8 +35,8 @@ import java.util.Locale;
  * @param modern for values from {@code modernFrom} on
  */
 record Grain(long ancient, long modern, long modernFrom) {
-    /** For earlier times, the engine's tables of zones may differ from Java's. */
-    private static final Instant ZONE_TABLES_AGREE_FROM = Instant.parse("1973-01-01T00:00:00Z");
+    /** Before this, many zones had odd offsets, and none is taken to keep to quarter hours. */
+    private static final Instant EARLIEST_REGULAR = Instant.parse("1973-01-01T00:00:00Z");
 
     private static final int QUARTER_HOUR_SECONDS = 15 * 60;
     private static final long SECOND = Micros.PER_SECOND;
@@ -131,7 +132,7 @@ record Grain(long ancient, long modern, long modernFrom) {
         }
 
         private long ofZoned(Scalar time, String zone, long needed) {
-            regularFrom = Math.max(regularFrom, regularFrom(ZoneId.of(zone)));
+            regularFrom = Math.max(regularFrom, regularFrom(Regions.named(zone)));
             drift = LongMath.saturatedAdd(drift, 2 * DAY);
             return of(time, gcd(needed, zoneGrain));
         }
@@ -156,7 +157,7 @@ record Grain(long ancient, long modern, long modernFrom) {
 
     /** The time from which a zone keeps to quarter hours. */
     static long regularFrom(ZoneId zone) {
-        Instant from = ZONE_TABLES_AGREE_FROM;
+        Instant from = EARLIEST_REGULAR;
         for (ZoneOffsetTransition change : zone.getRules().getTransitions()) {
             long seconds = gcd(
                     change.toEpochSecond(),

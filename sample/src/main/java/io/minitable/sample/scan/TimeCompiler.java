@@ -1,6 +1,7 @@
 package io.minitable.sample.scan;
 
 import io.minitable.core.Micros;
+import io.minitable.engine.function.Regions;
 import io.minitable.sample.scan.IntegerArithmetic.Operator;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
@@ -11,9 +12,7 @@ import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import java.math.RoundingMode;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.IsoFields;
-import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -82,10 +81,10 @@ final class TimeCompiler {
             case "date_bin" -> binned(first, second, arguments.getLast());
             case "to local", "to instant" ->
                 second instanceof Constant(String zone, var _)
-                                && ZoneRulesProvider.getAvailableZoneIds().contains(zone)
+                                && Regions.find(zone).isPresent()
                         ? new ZoneShift(
                                 compiler.number(first),
-                                ZoneId.of(zone),
+                                Regions.named(zone),
                                 call.name().equals("to local"))
                         : null;
             default -> null;

@@ -1,10 +1,9 @@
 package io.minitable.sample.scan;
 
 import io.minitable.core.Micros;
-import io.minitable.sql.value.TimeZones;
+import io.minitable.engine.function.ZoneFunction;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
@@ -66,11 +65,7 @@ final class ZoneShift implements Expression {
     }
 
     private long shifted(long value) {
-        Instant instant = Micros.toInstant(value);
-        return Micros.of(
-                toLocal
-                        ? LocalDateTime.ofInstant(instant, zone).toInstant(ZoneOffset.UTC)
-                        : TimeZones.toInstant(LocalDateTime.ofInstant(instant, ZoneOffset.UTC), zone));
+        return (toLocal ? ZoneFunction.TO_LOCAL : ZoneFunction.TO_INSTANT).apply(value, zone);
     }
 
     /** Lists the transitions between two values, unless they are far apart. */

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.engine.function.Regions;
 import io.minitable.sample.block.CodedColumn;
 import io.minitable.sample.block.Slice;
 import io.minitable.sample.scan.Unsupported;
@@ -178,13 +179,14 @@ class DerivedColumnsTest {
         Instant from = Instant.parse(day + "T00:00:00Z");
         twins.put(Pages.rows(random, 0, 2000, from, 3));
         twins.put(Pages.rows(random, 2000, 200, from.minus(2, ChronoUnit.DAYS), 7));
-        STEPS.forEach(sql -> twins.assertAgree(sql, expression(sql, ZoneId.of(zone)), _ -> true));
+        STEPS.forEach(sql -> twins.assertAgree(
+                sql, expression(sql, Regions.find(zone).orElseGet(() -> ZoneId.of(zone))), _ -> true));
     }
 
     @Test
     void everyZoneKeepsToQuarterHoursInItsRulesForTheFuture() {
-        assertThat(ZoneId.getAvailableZoneIds().stream()
-                        .flatMap(zone -> ZoneId.of(zone).getRules().getTransitionRules().stream())
+        assertThat(Regions.names().stream()
+                        .flatMap(zone -> Regions.named(zone).getRules().getTransitionRules().stream())
                         .map(rule -> rule.createTransition(2100)))
                 .isNotEmpty()
                 .allMatch(change -> change.toEpochSecond() % 900 == 0

@@ -125,6 +125,14 @@ final class CallBinder {
 
     /** PostgreSQL compares integers of two sizes without converting the first, which is the result. */
     private Scalar nullIf(List<Scalar> arguments) {
+        if (Comparisons.ignoresPadding(Typing.kinds(arguments))
+                && Coercions.commonKind(Typing.kinds(arguments)).isPresent()) {
+            return typing.call(
+                    "nullif",
+                    arguments.stream()
+                            .map(each -> typing.convert(each, PgType.BPCHAR))
+                            .toList());
+        }
         List<Scalar> compared = Comparisons.unify(typing, "=", arguments);
         Scalar first = arguments.getFirst();
         SqlType result = compared.getFirst().type();

@@ -5,6 +5,7 @@ import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.LongLists;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Expression.InList;
@@ -19,6 +20,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -97,16 +99,43 @@ final class ComparisonBinder {
     Scalar in(InList list) {
         List<Scalar> value = fields(list.value());
         if (value.size() > 1) {
-            List<List<Scalar>> candidates =
+            List<List<Scalar>> rows =
                     list.candidates().stream().map(this::fields).toList();
-            return LongLists.rowIn(typing, value, candidates)
+            return LongLists.rowIn(typing, value, rows)
                     .orElseGet(() -> junction(
                             false,
-                            candidates.stream()
+                            rows.stream()
                                     .map(candidate -> compare("=", value, candidate))
                                     .toList()));
         }
-        return among(value.getFirst(), expressions.bindAll(list.candidates()));
+        List<Scalar> candidates = expressions.bindAll(list.candidates());
+        return Typing.kinds(Trees.append(candidates, value.getFirst())).contains(PgType.BPCHAR)
+                ? amongPadded(value.getFirst(), candidates)
+                : among(value.getFirst(), candidates);
+    }
+
+    /**
+     * Whether trailing spaces count depends on the types of each pair. PostgreSQL gives one type to the candidates that use no
+     * column, if there are several, and compares the others one by one.
+     */
+    private Scalar amongPadded(Scalar value, List<Scalar> candidates) {
+        List<Scalar> listed = new ArrayList<>(List.of(value));
+        List<Scalar> tests = new ArrayList<>();
+        for (Scalar candidate : candidates) {
+            if (Trees.variables(candidate).isEmpty()) {
+                listed.add(candidate);
+            } else {
+                tests.add(among(value, List.of(candidate)));
+            }
+        }
+        if (listed.size() > 1) {
+            List<Scalar> typed = listed.size() > 2
+                            && Coercions.commonKind(Typing.kinds(listed)).isPresent()
+                    ? typing.unify("IN", listed)
+                    : listed;
+            tests.addFirst(among(value, typed.subList(1, typed.size())));
+        }
+        return junction(false, tests);
     }
 
     private Scalar among(Scalar value, List<Scalar> candidates) {
@@ -146,12 +175,21 @@ final class ComparisonBinder {
         } else if (Scalars.isNull(array)) {
             return new Constant(null, SqlType.BOOLEAN);
         } else if (isMembership(quantified)) {
-            return negateIf(quantified.all(), typing.call("equals any", left, array));
+            return negateIf(quantified.all(), equalsAny(left, array));
         }
         Binding element = context.variables().bind(operator, typing.call("unnest", array));
         Scalar result = againstRows(
                 quantified, List.of(left), Output.of(new Relation.Unnest(Relation.Values.ONE_ROW, List.of(element))));
         return typing.call("case", typing.call("is null", array), new Constant(null, SqlType.BOOLEAN), result);
+    }
+
+    private Scalar equalsAny(Scalar value, Scalar array) {
+        List<PgType> kinds = List.of(value.type().kind(), array.type().kind().element());
+        if (!kinds.contains(PgType.BPCHAR) || Coercions.commonKind(kinds).isEmpty()) {
+            return typing.call("equals any", value, array);
+        }
+        PgType common = Comparisons.ignoresPadding(kinds) ? PgType.BPCHAR : PgType.TEXT;
+        return typing.call("equals any", typing.convert(value, common), typing.convert(array, common.array()));
     }
 
     private static boolean isMembership(Quantified quantified) {
@@ -183,20 +221,20 @@ final class ComparisonBinder {
         if (!Comparisons.isComparison(operator) || (left.size() > 1 && !isMembership(quantified))) {
             throw Errors.unsupported(operator + " with ANY or ALL of a subquery or a computed array");
         }
-        List<SqlType> types = IntStream.range(0, left.size())
-                .mapToObj(index -> Comparisons.type(
-                        typing, operator, List.of(left.get(index), rows.values().get(index))))
-                .toList();
-        List<Scalar> operands = IntStream.range(0, left.size())
-                .mapToObj(index -> typing.convert(left.get(index), types.get(index)))
-                .toList();
+        List<Scalar> operands = new ArrayList<>();
+        List<Output.Named> columns = new ArrayList<>();
+        for (Output.Named column : rows.columns()) {
+            List<Scalar> pair = Comparisons.unify(typing, operator, List.of(left.get(operands.size()), column.value()));
+            operands.add(pair.getFirst());
+            columns.add(column.withValue(pair.getLast()));
+        }
         return negateIf(
                 quantified.all(),
                 new Scalar.Subquery(
                         Scalar.SubqueryKind.ANY,
                         operands,
                         quantified.all() ? Comparisons.opposite(operator) : operator,
-                        rows.convert(context, types).project(context),
+                        new Output(rows.relation(), columns).project(context),
                         SqlType.BOOLEAN));
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Micros;
+import io.minitable.engine.function.Regions;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.protocol.ViewDescriptor.Source;
 import io.minitable.sql.bind.Output.Named;
@@ -101,7 +102,9 @@ final class Relations {
     /** How a view's literals, such as {@code '2024-05-01'} or {@code 'now'}, are read while its text is being bound. */
     Optional<Clock> viewClock() {
         return Optional.ofNullable(inside)
-                .map(view -> Clock.fixed(Micros.toInstant(view.getCreatedMicros()), ZoneId.of(view.getTimeZone())));
+                .map(view -> Clock.fixed(
+                        Micros.toInstant(view.getCreatedMicros()),
+                        Regions.find(view.getTimeZone()).orElseGet(() -> ZoneId.of(view.getTimeZone()))));
     }
 
     /** From now on, notes the tables, views and columns that the statement itself names. */

@@ -2,6 +2,7 @@ package io.minitable.sql.bind;
 
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
+import io.minitable.engine.function.Regions;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Errors;
@@ -29,7 +30,7 @@ public final class ViewBinder {
                 .setName(create.view().name())
                 .setSql(create.sql())
                 .addAllSources(context.relations().recorded())
-                .setTimeZone(namespace.timeZone().getId())
+                .setTimeZone(Regions.nameOf(namespace.timeZone()))
                 .setCreatedMicros(Micros.of(namespace.now()));
         Set<String> names = new HashSet<>();
         for (Scalar.Variable column : output.renamed(view.getName(), create.columns())

@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.CompareKeys;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
@@ -52,6 +53,11 @@ final class CompareExactly {
                 && !union.all()
                 && union.columns().stream().anyMatch(column -> needsKey(column.type()))) {
             return rewrite(RecipeSearch.asGroups(union));
+        } else if (operator instanceof Relation.Recursion rounds
+                && !rounds.all()
+                && rounds.columns().stream().map(Scalar::type).anyMatch(CompareKeys::areNeeded)) {
+            // The engine takes rows for new that differ only in their text.
+            return rewrite(new Aggregation(rounds, Binding.passThrough(rounds.columns()), List.of(), List.of()));
         } else if (!(operator instanceof SetOperation)
                 && operator.scalars().stream()
                         .noneMatch(scalar -> Scalars.contains(
@@ -93,7 +99,7 @@ final class CompareExactly {
     }
 
     private static boolean needsKey(SqlType type) {
-        return type.isFloatingNumeric() || type.is(PgType.JSONB) || type.is(PgType.BPCHAR);
+        return type.isFloatingNumeric() || CompareKeys.areNeeded(type);
     }
 
     /** The rows that an operator's expressions see. Those of a join see every pair. */

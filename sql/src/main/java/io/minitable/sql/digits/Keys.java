@@ -1,8 +1,8 @@
 package io.minitable.sql.digits;
 
 import io.minitable.sql.function.Builtins;
+import io.minitable.sql.function.CompareKeys;
 import io.minitable.sql.function.FunctionKind;
-import io.minitable.sql.function.JsonOperators;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.rewrite.Trees;
@@ -44,16 +44,12 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable
     private record Key(Scalar compared, Scalar text, UnaryOperator<Scalar> restore) {}
 
     private Optional<Key> of(Scalar value) {
-        if (value.type().is(PgType.JSONB)) {
+        if (CompareKeys.areNeeded(value.type())) {
             return Optional.of(new Key(
-                    JsonOperators.sortKey(value),
-                    new Scalar.Cast(value, SqlType.TEXT),
-                    text -> new Scalar.Cast(text, value.type())));
-        }
-        if (value.type().is(PgType.BPCHAR)) {
-            return Optional.of(new Key(
-                    new Scalar.Cast(value, SqlType.TEXT),
-                    TextFunctions.withPadding(value),
+                    CompareKeys.of(value),
+                    value.type().is(PgType.BPCHAR)
+                            ? TextFunctions.withPadding(value)
+                            : new Scalar.Cast(value, SqlType.TEXT),
                     text -> new Scalar.Cast(text, value.type())));
         }
         if (jsonOnly || !value.type().isFloatingNumeric()) {
@@ -136,7 +132,7 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable
     /** For a construct that compares these values and has no place for their keys. */
     <T> T unchanged(T construct, List<? extends Scalar> values) {
         for (Scalar value : values) {
-            if (value.type().is(PgType.JSONB) || value.type().is(PgType.BPCHAR)) {
+            if (CompareKeys.areNeeded(value.type())) {
                 throw Errors.unsupported("this comparison of " + value.type() + " values", "Cast them to text.");
             }
         }

@@ -1,5 +1,6 @@
 package io.minitable.sql.evaluate;
 
+import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -45,6 +46,13 @@ final class Conditionals {
                     case "greatest" -> extreme(scalars.compile(arguments), 1);
                     default -> null;
                 });
+    }
+
+    /** Whether the call is one of those above that compare their arguments. */
+    static boolean compares(Call call) {
+        return Comparisons.isComparison(call.name())
+                || Set.of("is distinct from", "in", "nullif", "least", "greatest")
+                        .contains(call.name());
     }
 
     private static Computation junction(Computation[] terms, Boolean decisive) {

@@ -3,6 +3,7 @@ package io.minitable.sql.evaluate;
 import com.google.common.base.Suppliers;
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.ArrayFunctions;
+import io.minitable.sql.function.CompareKeys;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
@@ -129,7 +130,8 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
 
     private Computation call(Call call) {
         for (Scalar argument : call.arguments()) {
-            LeftToEngine.unless(!argument.type().is(PgType.JSONB));
+            LeftToEngine.unless(!argument.type().is(PgType.JSONB)
+                    && !(CompareKeys.areNeeded(argument.type()) && Conditionals.compares(call)));
         }
         Computation result =
                 Conditionals.compile(call, this).orElseGet(() -> orByEngine(call, () -> Functions.compile(call, this)));

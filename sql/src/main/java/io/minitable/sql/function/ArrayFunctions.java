@@ -1,6 +1,7 @@
 package io.minitable.sql.function;
 
 import io.minitable.engine.function.JavaFunction;
+import io.minitable.engine.function.Regions;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -83,20 +84,22 @@ public final class ArrayFunctions {
                 call -> call.fill("CASE WHEN {1} = 1 THEN nullif(len({0}), 0) - " + (1 - lower(call)) + " END"));
         registry.defineLenient(
                 "array_position(array, element) int4",
-                call -> call.fill("list_position({0}, {1}) - " + (1 - lower(call))));
+                call -> CompareKeys.fill(call, "list_position(key({0}), key({1})) - " + (1 - lower(call))));
         registry.defineLenient(
                 "array_positions(array, element) _int4",
-                call -> call.fill(
-                        "CAST(list_filter(list_transform({0}, lambda item, place: CASE WHEN item IS NOT DISTINCT FROM {1} THEN place - "
+                call -> CompareKeys.fill(
+                        call,
+                        "CAST(list_filter(list_transform({0}, lambda item, place: CASE WHEN key(item) IS NOT DISTINCT FROM key({1}) THEN place - "
                                 + (1 - lower(call)) + " END), lambda place: place IS NOT NULL) AS INTEGER[])"));
         registry.define("array_ndims(array) int4", "CASE WHEN len({0}) > 0 THEN 1 END");
         registry.defineLenient(
                 "array_remove(array, element) $0",
-                call -> call.fill("list_filter({0}, lambda item: item IS DISTINCT FROM {1})"));
+                call -> CompareKeys.fill(call, "list_filter({0}, lambda item: key(item) IS DISTINCT FROM key({1}))"));
         registry.defineLenient(
                 "array_replace(array, element, element) $0",
-                call -> call.fill(
-                        "list_transform({0}, lambda item: CASE WHEN item IS DISTINCT FROM {1} THEN item ELSE {2} END)"));
+                call -> CompareKeys.fill(
+                        call,
+                        "list_transform({0}, lambda item: CASE WHEN key(item) IS DISTINCT FROM key({1}) THEN item ELSE {2} END)"));
         registry.defineLenient("array_append(array, element) $0", call -> call.fill("list_concat({0}, [{1}])"));
         registry.defineLenient("array_prepend(element, array) $1", call -> call.fill("list_concat([{0}], {1})"));
         registry.defineLenient(
@@ -106,18 +109,30 @@ public final class ArrayFunctions {
         registry.alias("||(element, array) $1", "array_prepend");
         registry.define(
                 "@>(array, array) bool",
-                "CASE WHEN {0} IS NOT NULL THEN list_has_all({0}, {1}) AND list_count({1}) = len({1}) END");
+                call -> CompareKeys.fill(
+                        call,
+                        "CASE WHEN {0} IS NOT NULL THEN list_has_all(key({0}), key({1})) AND list_count({1}) = len({1}) END"));
         registry.expand("<@(array, array) bool", (typing, arguments) -> typing.call("@>", arguments.reversed()));
         registry.define("array_reverse(array) $0", "list_reverse({0})");
-        registry.define("array_sort(array) $0", "list_sort({0}, 'ASC', 'NULLS LAST')");
+        registry.define(
+                "array_sort(array) $0",
+                call -> CompareKeys.fill(
+                        call,
+                        CompareKeys.areNeeded(call.type())
+                                ? "list_transform(list_sort(list_transform({0}, lambda item, place: row(key(item), place, item)), 'ASC', 'NULLS LAST'), lambda sorted: sorted[3])"
+                                : "list_sort({0}, 'ASC', 'NULLS LAST')"));
         registry.define(
                 "width_bucket(element, array) int4",
-                "CASE WHEN {0} IS NOT NULL THEN len(list_filter({1}, lambda bound: bound <= {0})) END");
-        registry.define("&&(array, array) bool", "list_has_any({0}, {1})");
+                call -> CompareKeys.fill(
+                        call,
+                        "CASE WHEN {0} IS NOT NULL THEN len(list_filter(key({1}), lambda bound: bound <= key({0}))) END"));
+        registry.define("&&(array, array) bool", call -> CompareKeys.fill(call, "list_has_any(key({0}), key({1}))"));
         registry.defineLenient(
                 "equals any(element, array) bool",
-                call -> call.fill("CASE WHEN len({1}) = 0 THEN false WHEN list_contains({1}, {0}) THEN true"
-                        + " WHEN {0} IS NOT NULL AND list_count({1}) = len({1}) THEN false END"));
+                call -> CompareKeys.fill(
+                        call,
+                        "CASE WHEN len({1}) = 0 THEN false WHEN list_contains(key({1}), key({0})) THEN true"
+                                + " WHEN {0} IS NOT NULL AND list_count({1}) = len({1}) THEN false END"));
         text(registry);
         sets(registry);
     }
@@ -222,7 +237,7 @@ public final class ArrayFunctions {
                     arguments.get(0),
                     arguments.get(1),
                     step,
-                    Constant.text(typing.zone().getId()));
+                    Constant.text(Regions.nameOf(typing.zone())));
         }
         ZoneId zone = Zones.isFixed(typing.zone()) ? typing.zone() : ZoneOffset.UTC;
         return Zones.toInstant(

@@ -110,6 +110,9 @@ public final class Casts {
 
     /** A template for the text of an array's element, which is the {@code item} of a lambda. */
     static String elementText(SqlType array) {
+        if (array.is(PgType.BPCHAR_ARRAY)) {
+            return "item";
+        }
         String text = sql("item", array.element(), SqlType.TEXT).replace("{", "{{");
         return array.is(PgType.BOOL_ARRAY) ? "left(" + text + ", 1)" : text;
     }

@@ -32,15 +32,18 @@ public final class Comparisons {
 
     public static List<Scalar> unify(Typing typing, String operator, List<Scalar> operands) {
         SqlType type = type(typing, operator, operands);
-        List<PgType> kinds = Typing.kinds(operands);
-        // Beside a char(n), the trailing spaces of a literal or a varchar do not count either.
-        boolean padded = kinds.contains(PgType.BPCHAR) && !kinds.contains(PgType.TEXT) && !kinds.contains(PgType.NAME);
+        boolean padded = ignoresPadding(Typing.kinds(operands));
         return operands.stream()
                 .map(operand -> typing.convert(padded ? typing.convert(operand, PgType.BPCHAR) : operand, type))
                 .toList();
     }
 
-    public static SqlType type(Typing typing, String operator, List<Scalar> operands) {
+    /** Beside a {@code char(n)}, the trailing spaces of a literal or a varchar do not count either. Those of a text do. */
+    public static boolean ignoresPadding(List<PgType> kinds) {
+        return kinds.contains(PgType.BPCHAR) && !kinds.contains(PgType.TEXT) && !kinds.contains(PgType.NAME);
+    }
+
+    static SqlType type(Typing typing, String operator, List<Scalar> operands) {
         List<PgType> kinds = Typing.kinds(operands);
         PgType common = Coercions.commonKind(kinds)
                 .filter(kind -> kind != PgType.JSON)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.core.ColumnType;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.engine.function.Regions;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -13,7 +14,6 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
-import io.minitable.sql.value.TimeZones;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -99,7 +99,7 @@ public final class Folding {
             case DATE -> local.toLocalDate();
             case TIME -> local.toLocalTime();
             case TIMESTAMP -> local;
-            default -> TimeZones.toInstant(local, zone);
+            default -> Regions.toInstant(local, zone);
         };
     }
 
@@ -167,7 +167,9 @@ public final class Folding {
             return call;
         }
         Object result = switch (left) {
-            case String text when call.name().equals("||") && right instanceof String suffix -> text + suffix;
+            case String text
+            when call.name().equals("||") && call.type().is(PgType.TEXT) && right instanceof String suffix ->
+                text + suffix;
             case Number number
             when call.type().isInteger() || call.type().isFixedNumeric() ->
                 right instanceof Number other ? arithmetic(call, decimal(number), decimal(other)) : null;

@@ -94,12 +94,19 @@ public final class JsonFunctions {
         return typing.call("concat", parts);
     }
 
+    /** A key has the text that it would have as a value. */
+    private static Scalar keyText(Typing typing, Scalar key) {
+        return switch (key.type().kind()) {
+            case BPCHAR -> TextFunctions.withPadding(key);
+            case TIMESTAMP, TIMESTAMPTZ ->
+                typing.call("btrim", typing.convert(toJson(typing, key), SqlType.TEXT), Constant.text("\""));
+            default -> typing.convert(key, SqlType.TEXT);
+        };
+    }
+
     private static Scalar member(Typing typing, Scalar key, String colon, Scalar value) {
         return typing.call(
-                "concat",
-                typing.call("json key", typing.convert(key, SqlType.TEXT)),
-                Constant.text(colon),
-                element(typing, value));
+                "concat", typing.call("json key", keyText(typing, key)), Constant.text(colon), element(typing, value));
     }
 
     /**

@@ -101,11 +101,6 @@ public final class JsonOperators {
         return "json_extract_string(" + function.sql("{0}") + ", '$[*]')";
     }
 
-    /** A text that is equal and sorts as the {@code jsonb} does. */
-    public static Scalar sortKey(Scalar value) {
-        return PlanFunction.JSONB_KEY.call(SqlType.TEXT, value);
-    }
-
     /** A cast of a {@code jsonb} number or boolean. */
     static Scalar toScalar(Typing typing, Scalar value, SqlType type) {
         Scalar text = typing.call("jsonb scalar", value, Constant.text(type.is(PgType.BOOL) ? "boolean" : "number"));

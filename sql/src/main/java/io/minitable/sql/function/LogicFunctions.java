@@ -2,7 +2,6 @@ package io.minitable.sql.function;
 
 import static java.util.stream.Collectors.joining;
 
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
@@ -32,11 +31,9 @@ final class LogicFunctions {
         registry.add("case(any...) $1", null, new Emitted(false, LogicFunctions::choice));
         registry.defineLenient("coalesce(element...) $0", Registry::sameCall);
         registry.defineLenient("greatest,least(element...) $0", LogicFunctions::extreme);
-        registry.defineLenient("nullif(any, any) $0", call -> {
-            String key = call.type().is(PgType.JSONB) ? JavaFunction.JSONB_KEY.sql("%s") : "%s";
-            return call.fill(
-                    "CASE WHEN " + key.formatted("{0}") + " = " + key.formatted("{1}") + " THEN NULL ELSE {0} END");
-        });
+        registry.defineLenient(
+                "nullif(any, any) $0",
+                call -> CompareKeys.fill(call, "CASE WHEN key({0}) = key({1}) THEN NULL ELSE {0} END"));
         registry.defineLenient(
                 "num_nulls,num_nonnulls(any...) int4",
                 call -> call.sql().stream()
@@ -55,7 +52,7 @@ final class LogicFunctions {
                         switch (call.argument(index).type().kind()) {
                             case FLOAT4, FLOAT8 -> "CASE WHEN {0} = 0 THEN abs({0}) ELSE {0} END";
                             case INTERVAL -> "epoch_us({0})";
-                            case BPCHAR -> "rtrim({0}, ' ')";
+
                             default -> "{0}";
                         },
                         fields.get(index)))
@@ -85,7 +82,7 @@ final class LogicFunctions {
         return call.arguments().stream()
                 .map(operand -> {
                     String sql = call.printer()
-                            .apply(operand.type().is(PgType.JSONB) ? JsonOperators.sortKey(operand) : operand);
+                            .apply(CompareKeys.areNeeded(operand.type()) ? CompareKeys.of(operand) : operand);
                     if (mayOverflow(operand)
                             && call.arguments().stream()
                                     .anyMatch(other -> Trees.variables(other).isEmpty())) {
@@ -142,6 +139,13 @@ final class LogicFunctions {
     private static String extreme(Invocation call) {
         if (call.type().is(PgType.JSONB)) {
             throw Errors.unsupported(call.name() + " of jsonb");
+        } else if (CompareKeys.areNeeded(call.type())) {
+            return Template.fill(
+                    "list_reduce({0}, lambda best, other: CASE WHEN best IS NULL OR "
+                            + CompareKeys.sql("other", call.type())
+                            + (call.name().equals("least") ? " < " : " > ") + CompareKeys.sql("best", call.type())
+                            + " THEN other ELSE best END)",
+                    "[" + call.join(", ") + "]");
         }
         return call.type().is(PgType.INTERVAL)
                 ? "list_aggr([" + call.join(", ") + "], '" + (call.name().equals("least") ? "min" : "max") + "')"

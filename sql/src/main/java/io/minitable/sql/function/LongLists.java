@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,12 @@ public final class LongLists {
             for (List<Scalar> candidate : candidates) {
                 column.add(candidate.get(index));
             }
+            if (Typing.kinds(column).contains(PgType.BPCHAR)) {
+                column = withoutPadding(typing, column);
+            }
+            if (column.isEmpty()) {
+                return Optional.empty();
+            }
             SqlType common = Comparisons.type(typing, "=", column);
             // Rows are compared pair by pair, and a real with any other number as doubles.
             boolean isMixed = column.stream()
@@ -68,11 +75,24 @@ public final class LongLists {
             if (array.isEmpty()) {
                 return Optional.empty();
             }
-            fields.add(typing.convert(row.get(index), type));
+            fields.add(typing.convert(column.getFirst(), type));
             arrays.add(array.get());
         }
         fields.addAll(arrays);
         return Optional.of(new Scalar.Call(IN_ROWS, fields, SqlType.BOOLEAN));
+    }
+
+    /** A field and its candidates as each pair compares them, or nothing if the pairs disagree about the field's spaces. */
+    private static List<Scalar> withoutPadding(Typing typing, List<Scalar> column) {
+        List<List<Scalar>> pairs = column.stream()
+                .skip(1)
+                .map(candidate -> Comparisons.unify(typing, "=", List.of(column.getFirst(), candidate)))
+                .toList();
+        List<Scalar> fields = pairs.stream().map(List::getFirst).distinct().toList();
+        return fields.size() > 1
+                ? List.of()
+                : Stream.concat(fields.stream(), pairs.stream().map(List::getLast))
+                        .toList();
     }
 
     /** The SQL of an {@code in}, if its candidates are many and all constant. */

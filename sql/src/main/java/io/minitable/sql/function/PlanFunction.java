@@ -71,6 +71,8 @@ public enum PlanFunction {
     ARRAY_OF_CELL(ArrayFunctions::ofCell),
     /** A text that is equal and sorts as a {@code jsonb} does. */
     JSONB_KEY(JavaFunction.JSONB_KEY.sql("{0}")),
+    /** The {@linkplain CompareKeys keys} of an array's elements. */
+    ELEMENT_KEYS(call -> CompareKeys.fill(call, "key({0})")),
     /** The {@linkplain Recipes recipe} of an exact number. */
     RECIPE_OF("CAST({0} AS VARCHAR)"),
     RECIPE_SEQUENCE(call -> "(" + call.join(" || '" + Recipes.SEPARATOR + "' || ") + ")"),

@@ -6,6 +6,7 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.function.Builtin.Expanded;
 import io.minitable.sql.function.Overload.Shape;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -207,6 +208,11 @@ public final class Typing {
         PgType from = value.type().kind();
         if (value.type().equals(type)) {
             return value;
+        } else if ((from == PgType.BYTEA && type.isInteger()) || (value.type().isInteger() && type.is(PgType.BYTEA))) {
+            throw Errors.unsupported(
+                    "a cast of " + value.type() + " to " + type, "Use get_byte, or decode and to_hex.");
+        } else if (from == PgType.BOOL && type.is(PgType.NAME)) {
+            return convert(TextFunctions.output(this, value), type);
         } else if (!Coercions.allows(Context.EXPLICIT, from, type.kind())) {
             throw new SqlState("42846").error("cannot cast type " + value.type() + " to " + type);
         } else if (Scalars.isNull(value)) {

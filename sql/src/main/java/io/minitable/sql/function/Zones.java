@@ -1,5 +1,8 @@
 package io.minitable.sql.function;
 
+import io.minitable.engine.function.JavaFunction;
+import io.minitable.engine.function.Regions;
+import io.minitable.engine.function.ZoneFunction;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
@@ -11,21 +14,19 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
 
-/** Moves between instants and local times. A fixed offset is an addition; only a region needs DuckDB's zone tables. */
+/** Moves between instants and local times. A fixed offset is an addition; only a region needs the rules of {@link Regions}. */
 final class Zones {
-    private static final String TO_LOCAL = "timezone({1}, timezone('UTC', {0}))";
-    private static final String TO_INSTANT = "timezone('UTC', timezone({1}, {0}))";
 
     private Zones() {}
 
     static void register(Registry registry) {
-        registry.define("to local(timestamptz, text) timestamp", TO_LOCAL);
-        registry.define("to instant(timestamp, text) timestamptz", TO_INSTANT);
+        registry.define("to local(timestamptz, text) timestamp", call -> inJava(ZoneFunction.TO_LOCAL, call));
+        registry.define("to instant(timestamp, text) timestamptz", call -> inJava(ZoneFunction.TO_INSTANT, call));
         registry.define(
                 "offset text(int8) text",
                 "(printf('%s%02d', CASE WHEN {0} < 0 THEN '-' ELSE '+' END, abs({0}) // 3600)"
                         + " || regexp_replace(printf(':%02d:%02d', abs({0}) // 60 % 60, abs({0}) % 60), '(:00)+$', ''))");
-        // DuckDB reads abbreviations and offsets otherwise than PostgreSQL, so a computed zone must name a region.
+        // The engine knows no abbreviations or offsets, so a computed zone must name a region.
         registry.define(
                 "region name(text) text",
                 "CASE WHEN contains({0}, '/') OR upper({0}) = 'UTC' THEN {0}"
@@ -42,6 +43,10 @@ final class Zones {
         registry.expand(
                 "timezone(T, timestamp) timestamptz T=text|interval",
                 (_, arguments) -> atZone(arguments, SqlType.TIMESTAMPTZ));
+    }
+
+    private static String inJava(ZoneFunction conversion, Invocation call) {
+        return call.fill(conversion.sql("{0}", JavaFunction.ZONE_NUMBER.sql("{1}")));
     }
 
     private static Scalar atZone(List<Scalar> arguments, SqlType result) {
@@ -67,16 +72,16 @@ final class Zones {
         }
         return isFixed(zone)
                 ? shifted("+", relabel(instant, SqlType.TIMESTAMP), zone)
-                : Scalars.call("to local", instant, Constant.text(zone.getId()));
+                : Scalars.call("to local", instant, Constant.text(Regions.nameOf(zone)));
     }
 
     static Scalar toInstant(Scalar local, ZoneId zone) {
         if (local instanceof Constant(LocalDateTime value, var _)) {
-            return new Constant(TimeZones.toInstant(value, zone), SqlType.TIMESTAMPTZ);
+            return new Constant(Regions.toInstant(value, zone), SqlType.TIMESTAMPTZ);
         }
         return isFixed(zone)
                 ? relabel(shifted("-", local, zone), SqlType.TIMESTAMPTZ)
-                : Scalars.call("to instant", local, Constant.text(zone.getId()));
+                : Scalars.call("to instant", local, Constant.text(Regions.nameOf(zone)));
     }
 
     /**

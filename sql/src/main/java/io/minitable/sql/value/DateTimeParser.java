@@ -1,5 +1,6 @@
 package io.minitable.sql.value;
 
+import io.minitable.engine.function.Regions;
 import java.time.Clock;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -68,7 +69,7 @@ final class DateTimeParser {
 
     static Instant instant(String text, Clock session) {
         Fields fields = fields("timestamp with time zone", text, session);
-        return TimeZones.toInstant(fields.local(), Objects.requireNonNullElse(fields.zone(), session.getZone()));
+        return Regions.toInstant(fields.local(), Objects.requireNonNullElse(fields.zone(), session.getZone()));
     }
 
     static LocalTime time(String text) {

@@ -1,18 +1,15 @@
 package io.minitable.sql.value;
 
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
+import io.minitable.engine.function.Regions;
 import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's names for time zones. */
@@ -20,8 +17,7 @@ public final class TimeZones {
     private static final Pattern HOURS = Pattern.compile("[+-]?[0-9]{1,2}(\\.[0-9]{1,4})?");
     private static final Pattern POSIX =
             Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-9]{2}))?(?::([0-9]{2}))?");
-    private static final Map<String, String> REGIONS = ZoneId.getAvailableZoneIds().stream()
-            .collect(Collectors.toMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
+
     private static final Map<String, Integer> ABBREVIATION_MINUTES =
             abbreviations("z 0 utc 0 gmt 0 ut 0 wet 0 west 60 bst 60 cet 60 cest 120 eet 120 eest 180 msk 180"
                     + " jst 540 kst 540 hkt 480 sgt 480 aest 600 aedt 660 nzst 720 nzdt 780 est -300"
@@ -32,9 +28,9 @@ public final class TimeZones {
     /** Reads the setting {@code TimeZone}. As in POSIX, {@code UTC+3} lies west of Greenwich. */
     public static ZoneId parse(String name) {
         String lower = name.trim().toLowerCase(Locale.ROOT);
-        String region = REGIONS.get(lower);
-        if (region != null) {
-            return ZoneId.of(region);
+        Optional<ZoneId> region = Regions.find(lower);
+        if (region.isPresent()) {
+            return region.get();
         }
         try {
             if (HOURS.matcher(lower).matches()) {
@@ -46,11 +42,11 @@ public final class TimeZones {
                 return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds);
             }
         } catch (DateTimeException outOfRange) {
-            throw unknown(name);
+            throw Regions.unknown(name);
         }
         Integer minutes = ABBREVIATION_MINUTES.get(lower);
         if (minutes == null) {
-            throw unknown(name);
+            throw Regions.unknown(name);
         }
         return ZoneOffset.ofTotalSeconds(minutes * 60);
     }
@@ -61,20 +57,10 @@ public final class TimeZones {
         return minutes == null ? parse(name) : ZoneOffset.ofTotalSeconds(minutes * 60);
     }
 
-    /** A local time that occurs twice is the later one, as in PostgreSQL. */
-    public static Instant toInstant(LocalDateTime local, ZoneId zone) {
-        return local.atZone(zone).withLaterOffsetAtOverlap().toInstant();
-    }
-
     static int seconds(String hours, @Nullable String minutes, @Nullable String seconds) {
         return Integer.parseInt(hours) * 3600
                 + (minutes == null ? 0 : Integer.parseInt(minutes) * 60)
                 + (seconds == null ? 0 : Integer.parseInt(seconds));
-    }
-
-    private static MinitableException unknown(String name) {
-        return SqlState.INVALID_PARAMETER_VALUE.error(
-                "time zone " + MinitableException.quote(name) + " not recognized");
     }
 
     private static Map<String, Integer> abbreviations(String pairs) {

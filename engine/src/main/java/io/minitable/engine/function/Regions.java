@@ -1,0 +1,150 @@
+package io.minitable.engine.function;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneOffsetTransitionRule;
+import java.time.zone.ZoneOffsetTransitionRule.TimeDefinition;
+import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * The named time zones. Their rules are those that ThreeTen-Backport carries, so every node of a release has the same. The
+ * JDK's and DuckDB's own tables are of other years, and must decide nothing.
+ */
+public final class Regions {
+    /** {@code java.time} lets no provider replace an id of the JDK's, so these have a prefix. */
+    private static final String PREFIX = "minitable/";
+
+    /** The library has these only under {@code Etc/}. */
+    private static final Set<String> UNIVERSAL = Set.of("UTC", "GMT", "GMT0", "GMT+0", "GMT-0");
+
+    private static final List<String> NAMES = Stream.concat(
+                    org.threeten.bp.ZoneId.getAvailableZoneIds().stream(), UNIVERSAL.stream())
+            .sorted()
+            .toList();
+    private static final Map<String, String> IDS =
+            NAMES.stream().collect(toUnmodifiableMap(name -> name.toLowerCase(Locale.ROOT), name -> PREFIX + name));
+
+    static {
+        ZoneRulesProvider.registerProvider(new Provider());
+    }
+
+    private Regions() {}
+
+    /** In order. */
+    public static List<String> names() {
+        return NAMES;
+    }
+
+    /** The case of the name's letters does not matter. */
+    public static Optional<ZoneId> find(String name) {
+        return Optional.ofNullable(IDS.get(name.toLowerCase(Locale.ROOT))).map(ZoneId::of);
+    }
+
+    public static ZoneId named(String name) {
+        return find(name).orElseThrow(() -> unknown(name));
+    }
+
+    public static MinitableException unknown(String name) {
+        return SqlState.INVALID_PARAMETER_VALUE.error(
+                "time zone " + MinitableException.quote(name) + " not recognized");
+    }
+
+    /** What users call the zone. Its id is not that. */
+    public static String nameOf(ZoneId zone) {
+        return nameOf(zone.getId());
+    }
+
+    private static String nameOf(String id) {
+        return id.startsWith(PREFIX) ? id.substring(PREFIX.length()) : id;
+    }
+
+    /** A local time that occurs twice is the later one, as in PostgreSQL. */
+    public static Instant toInstant(LocalDateTime local, ZoneId zone) {
+        return local.atZone(zone).withLaterOffsetAtOverlap().toInstant();
+    }
+
+    /** The rules of the zones above have only the offsets of the clock, and cannot tell. */
+    public static boolean isSummer(String name, Instant instant) {
+        return carried(name).isDaylightSavings(org.threeten.bp.Instant.ofEpochSecond(instant.getEpochSecond()));
+    }
+
+    private static org.threeten.bp.zone.ZoneRules carried(String name) {
+        return org.threeten.bp.zone.ZoneRulesProvider.getRules(UNIVERSAL.contains(name) ? "Etc/UTC" : name, true);
+    }
+
+    private static final class Provider extends ZoneRulesProvider {
+        private final Map<String, ZoneRules> converted = new ConcurrentHashMap<>();
+
+        @Override
+        protected Set<String> provideZoneIds() {
+            return Set.copyOf(IDS.values());
+        }
+
+        @Override
+        protected ZoneRules provideRules(String id, boolean forCaching) {
+            return converted.computeIfAbsent(id, _ -> rules(carried(nameOf(id))));
+        }
+
+        @Override
+        protected NavigableMap<String, ZoneRules> provideVersions(String id) {
+            return new TreeMap<>(Map.of(PREFIX, provideRules(id, false)));
+        }
+
+        private static ZoneRules rules(org.threeten.bp.zone.ZoneRules rules) {
+            ZoneOffset first = offset(rules.getOffset(org.threeten.bp.Instant.MIN));
+            return ZoneRules.of(
+                    first,
+                    first,
+                    List.of(),
+                    rules.getTransitions().stream().map(Provider::transition).toList(),
+                    rules.getTransitionRules().stream().map(Provider::yearly).toList());
+        }
+
+        private static ZoneOffsetTransition transition(org.threeten.bp.zone.ZoneOffsetTransition change) {
+            ZoneOffset before = offset(change.getOffsetBefore());
+            return ZoneOffsetTransition.of(
+                    LocalDateTime.ofEpochSecond(change.toEpochSecond(), 0, before),
+                    before,
+                    offset(change.getOffsetAfter()));
+        }
+
+        private static ZoneOffsetTransitionRule yearly(org.threeten.bp.zone.ZoneOffsetTransitionRule rule) {
+            return ZoneOffsetTransitionRule.of(
+                    Month.of(rule.getMonth().getValue()),
+                    rule.getDayOfMonthIndicator(),
+                    rule.getDayOfWeek() == null
+                            ? null
+                            : DayOfWeek.of(rule.getDayOfWeek().getValue()),
+                    LocalTime.ofSecondOfDay(rule.getLocalTime().toSecondOfDay()),
+                    rule.isMidnightEndOfDay(),
+                    TimeDefinition.valueOf(rule.getTimeDefinition().name()),
+                    offset(rule.getStandardOffset()),
+                    offset(rule.getOffsetBefore()),
+                    offset(rule.getOffsetAfter()));
+        }
+
+        private static ZoneOffset offset(org.threeten.bp.ZoneOffset offset) {
+            return ZoneOffset.ofTotalSeconds(offset.getTotalSeconds());
+        }
+    }
+}
