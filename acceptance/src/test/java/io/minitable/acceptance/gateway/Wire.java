@@ -1,6 +1,7 @@
 package io.minitable.acceptance.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
 import java.io.DataInputStream;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.StringJoiner;
 
 /** A session that speaks the protocol by hand, and can stop at any message. Each is its type and its body. */
@@ -21,7 +24,9 @@ final class Wire implements AutoCloseable {
     private final Socket socket;
     private final DataInputStream in;
     private final DataOutputStream out;
+    private final Map<String, String> reports = new HashMap<>();
     private int processId;
+    private String lastValue = "";
 
     Wire(TestCluster cluster) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort());
@@ -44,6 +49,17 @@ final class Wire implements AutoCloseable {
         return processId;
     }
 
+    /** The value of a query of one row and one column. */
+    String value(String sql) throws IOException {
+        assertThat(send(query(sql)).readThrough('Z')).isEqualTo("T D C Z");
+        return lastValue;
+    }
+
+    /** What the server has last reported of a setting. */
+    String reported(String setting) {
+        return reports.get(setting);
+    }
+
     Wire send(String... messages) throws IOException {
         for (String message : messages) {
             out.write(message.charAt(0));
@@ -64,7 +80,12 @@ final class Wire implements AutoCloseable {
             byte[] body = in.readNBytes(in.readInt() - Integer.BYTES);
             String text = new String(body, ISO_8859_1);
             answers.add(type == 'E' ? text.split("\0C", -1)[1].substring(0, 5) : Character.toString(type));
-            processId = type == 'K' ? ByteBuffer.wrap(body).getInt() : processId;
+            switch (type) {
+                case 'K' -> processId = ByteBuffer.wrap(body).getInt();
+                case 'D' -> lastValue = text.substring(Short.BYTES + Integer.BYTES);
+                case 'S' -> reports.put(text.split("\0", -1)[0], text.split("\0", -1)[1]);
+                default -> {}
+            }
             if (type == last) {
                 break;
             }

@@ -1,6 +1,7 @@
 package io.minitable.gateway.session;
 
 import io.minitable.core.SqlState;
+import io.minitable.gateway.settings.PooledSettings;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementText;
@@ -69,7 +70,7 @@ final class Conversation {
     }
 
     private void runAll(String sql) {
-        List<Statement> statements = Parser.parse(sql);
+        List<Statement> statements = PooledSettings.handOver(sql, Parser.parse(sql), session.settings());
         dispatcher.begin(StatementText.shown(sql, statements));
         if (statements.isEmpty()) {
             output.signal(Output.Signal.EMPTY_QUERY);

@@ -173,7 +173,10 @@ final class Dispatcher {
 
     StatementContext context(Catalog catalog, Cancellation cancellation) {
         return new StatementContext(
-                services, session, new SessionNamespace(services, session, catalog, cancellation), cancellation);
+                services,
+                session,
+                session.transaction().names(new SessionNamespace(services, session, catalog, cancellation), catalog),
+                cancellation);
     }
 
     Duration timeout(Statement statement) {

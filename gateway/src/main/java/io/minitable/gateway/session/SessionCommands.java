@@ -1,6 +1,7 @@
 package io.minitable.gateway.session;
 
-import io.minitable.core.SqlState;
+import static io.minitable.gateway.settings.SessionSettings.IN_TRANSACTION;
+
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.Plan;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements about a session's settings and transaction. */
 final class SessionCommands {
-    private static final SqlState IN_TRANSACTION = new SqlState("25001");
+
     private static final String ALL = "all";
 
     private final SessionState session;

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one session's settings. As in PostgreSQL, a rollback undoes what its transaction set. */
 public final class SessionSettings {
+    public static final SqlState IN_TRANSACTION = new SqlState("25001");
+
+    private static final Set<String> MODES = Set.of(KnownSettings.ISOLATION, KnownSettings.READ_ONLY);
     private static final int MAX_SETTINGS = 256;
     private static final int MAX_CHARACTERS = 8192;
 
@@ -35,6 +38,7 @@ public final class SessionSettings {
     private final Map<String, String> reported = new HashMap<>();
     private Snapshot current = new Snapshot(Map.of(), Map.of());
     private boolean unreportedChanges = true;
+    private boolean isIsolationFixed;
     private @Nullable Parsed parsed;
 
     /** Starts from the settings of the user's role. Unless that is an admin's, its limits cannot be lifted. */
@@ -70,6 +74,9 @@ public final class SessionSettings {
     public void set(String name, @Nullable String value, boolean local) {
         Setting setting = settable(name, Objects.requireNonNullElse(value, ""));
         String shown = allowed(setting, value == null ? initialValue(setting) : value);
+        if (isIsolationFixed && setting.name().equals(KnownSettings.ISOLATION) && !shown.equals(get(name))) {
+            throw IN_TRANSACTION.error("SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
+        }
         Map<String, String> session = new HashMap<>(current.session());
         Map<String, String> transaction = new HashMap<>(current.local());
         transaction.remove(setting.name());
@@ -86,9 +93,23 @@ public final class SessionSettings {
         restore(new Snapshot(session, transaction));
     }
 
+    /** Makes the transaction keep its modes, whatever becomes of their defaults. */
+    public void holdModes() {
+        MODES.forEach(mode -> set(mode, get(mode), true));
+    }
+
+    /** Refuses another isolation level from now until {@link #freeIsolation}. */
+    public void fixIsolation() {
+        isIsolationFixed = true;
+    }
+
+    public void freeIsolation() {
+        isIsolationFixed = false;
+    }
+
     public void resetAll() {
         Map<String, String> modes = new HashMap<>(current.local());
-        modes.keySet().retainAll(Set.of(KnownSettings.ISOLATION, KnownSettings.READ_ONLY));
+        modes.keySet().retainAll(MODES);
         restore(new Snapshot(Map.of(), modes));
     }
 
@@ -136,7 +157,7 @@ public final class SessionSettings {
         if (unreportedChanges) {
             unreportedChanges = false;
             for (Setting setting : KnownSettings.REPORTED) {
-                String value = get(setting.name());
+                String value = PooledSettings.reported(setting.name(), get(setting.name()), current.session());
                 if (!value.equals(reported.put(setting.name(), value))) {
                     report.accept(setting.name(), value);
                 }
@@ -201,7 +222,7 @@ public final class SessionSettings {
     }
 
     private static boolean isTransactionMode(Setting setting) {
-        return setting.name().equals(KnownSettings.ISOLATION) || setting.name().equals(KnownSettings.READ_ONLY);
+        return MODES.contains(setting.name());
     }
 
     /** Applications may keep values of their own under any name with a dot, outside Minitable's. */

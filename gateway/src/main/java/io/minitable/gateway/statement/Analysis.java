@@ -22,8 +22,11 @@ final class Analysis {
         List<String> lines = new ArrayList<>();
         long startNanos = System.nanoTime();
         long rows = 0;
-        try (QueryResult result =
-                context.services().queries().open(query, context.queryContext().tracedBy(parts::add))) {
+        try (QueryResult result = context.session()
+                .transaction()
+                .read(() -> context.services()
+                        .queries()
+                        .open(query, context.queryContext().tracedBy(parts::add)))) {
             while (result.next() != null) {
                 context.cancellation().check();
                 rows++;

@@ -169,7 +169,7 @@ public final class StatementContext {
     /** Starts a user's query, and passes on its notices and its watermark. */
     public Rows query(BoundQuery query) {
         awaitEarlierWrites(query);
-        return open(query, queryContext());
+        return session.transaction().read(() -> open(query, queryContext()));
     }
 
     /** Starts a query that a statement needs for itself, and to which the session's sample does not apply. */
@@ -222,7 +222,7 @@ public final class StatementContext {
 
     public List<@Nullable Object> values(BoundQuery bound) {
         awaitEarlierWrites(bound);
-        try (Rows rows = compute(bound)) {
+        try (Rows rows = session.transaction().read(() -> compute(bound))) {
             @Nullable Object[] row = rows.next();
             if (row == null || rows.next() != null) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error("set-returning functions are not allowed here");

@@ -4,12 +4,16 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.execute.WatermarkPin;
 import io.minitable.sql.fetch.BlockSnapshot;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +53,7 @@ public final class Transaction {
     private @Nullable WatermarkPin pin;
     private final BlockSnapshot snapshot = new BlockSnapshot();
     private final SentWrites sentWrites = new SentWrites();
+    private @Nullable BlockDefinitions definitions;
 
     public Transaction(SessionSettings settings) {
         this.settings = settings;
@@ -81,6 +86,32 @@ public final class Transaction {
         return status != Status.NO_BLOCK && isRepeatable() ? snapshot : null;
     }
 
+    /** The names for one attempt at a statement, given what they mean in this catalog. */
+    public Namespace names(Namespace current, Catalog catalog) {
+        if (snapshot() == null) {
+            return current;
+        }
+        definitions = Objects.requireNonNullElseGet(definitions, BlockDefinitions::new);
+        return definitions.check(current, catalog);
+    }
+
+    /** Starts the query that was last given {@link #names}. After it a block's isolation level and definitions are fixed. */
+    <T> T read(Supplier<T> start) {
+        if (status != Status.NO_BLOCK) {
+            settings.fixIsolation();
+        }
+        boolean hasStarted = false;
+        try {
+            T result = start.get();
+            hasStarted = true;
+            return result;
+        } finally {
+            if (definitions != null && (hasStarted || snapshot.hasBegun())) {
+                definitions.keepLatest();
+            }
+        }
+    }
+
     private boolean isRepeatable() {
         return !settings.get(KnownSettings.ISOLATION).startsWith("read ");
     }
@@ -111,6 +142,7 @@ public final class Transaction {
     }
 
     public void begin() {
+        settings.holdModes();
         status = Status.IN_BLOCK;
         start = start();
     }
@@ -152,6 +184,7 @@ public final class Transaction {
         if (savepoints.size() == MAX_SAVEPOINTS) {
             throw SqlState.LIMIT_EXCEEDED.error("a transaction can hold at most " + MAX_SAVEPOINTS + " savepoints");
         }
+        settings.fixIsolation();
         savepoints.add(new Savepoint(name, settings.snapshot()));
     }
 
@@ -188,6 +221,8 @@ public final class Transaction {
         written = false;
         start = null;
         pin = null;
+        definitions = null;
+        settings.freeIsolation();
         snapshot.close();
     }
 }
