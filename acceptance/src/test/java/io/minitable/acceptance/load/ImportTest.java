@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.common.io.Resources;
+import com.google.common.primitives.Bytes;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.engine.Engine;
@@ -157,6 +158,19 @@ class ImportTest {
     }
 
     @Test
+    void instantsInAParquetListGetTheirDayInTheTimeZone() throws SQLException {
+        cluster.execute("ALTER TABLE " + table + " ADD days date[], ADD times timestamp[]");
+        String list = "[TIMESTAMPTZ '2024-01-01 23:30:00+00']";
+
+        assertThat(run(parquet("SELECT 'a' AS url, " + list + " AS days, days AS times"), "--time-zone Asia/Tokyo"))
+                .as("%s", output)
+                .isZero();
+
+        assertThat(cluster.query("SELECT days, times FROM " + table))
+                .containsExactly(List.of("{2024-01-02}", "{\"2024-01-02 08:30:00\"}"));
+    }
+
+    @Test
     void aZeroByteInParquetTextShiftsNoColumn() throws IOException, SQLException {
         Path made = parquet("SELECT 'a' || chr(0) || '=b' AS url, NULL AS page_title");
 
@@ -214,6 +228,16 @@ class ImportTest {
             f.tsv   | url>page_title/a>\\N/b>y           | --null \\N          | page_title | y
             f.tsv   | url>page_title/a>\\N               | --plain-backslashes | page_title | \\N
             f.csv   | Made,today/url,page_title/a,x      | --skip-lines 1      | page_title | x
+            f.csv   | url/a/url                          | --skip-lines 1 --columns url | url | a/url
+            f.csv   | url,page_title/a,"NA"/b,NA/c,x     | --null NA           | page_title | NA/x
+            f.csv   | url,page_title/"a","NA"/"c","x"    | --null NA           | page_title | x
+            f.csv   | url,page_title,"a, b"/a, x ,1      | --skip-unknown-columns | page_title | ` x `
+            f.csv   | url,page_title/a,"Hi/thanks, Ada"  | ``                  | page_title | Hi/thanks, Ada
+            f.csv   | score,url/1,"Hi/thanks,Ada"        | ``                  | url        | Hi/thanks,Ada
+            f.csv   | All pages,/Made:,today/url,score/a,1 | ``                | url        | a
+            f.csv   | Pages,/,/url,score/a,1             | ``                  | url        | a
+            f.csv   | All pages//url/a                   | ``                  | url        | a
+            f.json  | [{"url":["a"]}]                    | ``                  | url        | ["a"]
             """)
     void anOptionSettlesWhatTheFileLeavesOpen(String name, String text, String options, String column, String values)
             throws IOException, SQLException {
@@ -293,6 +317,26 @@ class ImportTest {
                 file("joined in another order", "f.csv", "url,page_title\nPage Title,URL\n", "repeats the header"),
                 file("joined rows", "f.csv", CSV + "\uFEFFc,t,1,\n", "line 5: it starts with a byte-order mark"),
                 file("sorted with its header", "f.csv", "a,t,1,\n" + HEADER, "line 1: it looks like a row"),
+                file(
+                        "sorted, with a short row last",
+                        "f.csv",
+                        "a,t,1,\nb,,,\n" + HEADER,
+                        "line 1: it looks like a row"),
+                file("sorted, with only keys", "f.csv", "a,,,\n" + HEADER + "z,t,1,\n", "line 1: it looks like a row"),
+                file("joined with a blank line", "f.csv", "c,t,1,\n\n" + CSV, "line 1: it looks like a row"),
+                file("a sorted list", "f.csv", "a\nb\nurl\nz\n", "line 1: it looks like a row"),
+                file("two lists joined", "f.csv", "url\na\nurl\nb\n", "line 3: it repeats the header"),
+                file("named totals", "f.csv", CSV + "Total score,,1234.5,\n", "the last row looks like totals"),
+                file("indented totals", "f.csv", "score,url\n1,a\n,Sum\n", "the last row looks like totals"),
+                file("rows in quotes", "f.csv", "url,page_title\na,\"Hi\nb,x\nc,bye\"\n", "pass --no-quotes"),
+                file("rows in quotes", "f.csv", "score;url\n1;\"Hi\n2;bye\"\n", "pass --no-quotes"),
+                file("objects by column", "f.json", "{\"url\": {\"0\": \"a\", \"1\": \"b\"}}", "whole columns"),
+                file("lists by column", "f.json", "{\"url\": [\"a\"], \"page_title\": [\"A\"]}", "whole columns"),
+                argumentSet(
+                        "cut where a second part begins",
+                        "f.csv.gz",
+                        Bytes.concat(gzipped(CSV), Arrays.copyOf(gzipped("c,t,1,\n"), 6)),
+                        "gz: it is cut short"),
                 argumentSet("cut in the header", "f.csv.gz", Arrays.copyOf(gzipped(CSV), 20), "gz: it is cut short"),
                 argumentSet(
                         "cut in the rows",

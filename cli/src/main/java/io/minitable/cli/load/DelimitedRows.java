@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV or TSV file. Rows with nothing in them are skipped. */
 final class DelimitedRows implements RowSource {
-    private static final Pattern TOTALS = Pattern.compile("(?i)\\s*((grand )?totals?|sum):?\\s*");
+    private static final Pattern TOTALS = Pattern.compile("(?is)\\s*((grand |sub)?totals?|sum)([:\\s].*)?");
 
     private final boolean keepTotalRow;
     private final boolean skipUnknownColumns;
@@ -24,12 +25,14 @@ final class DelimitedRows implements RowSource {
     private final List<Integer> positions;
     private final int namedFields;
     private final Lookalikes lookalikes;
+    private final QuotedNulls quotedNulls;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private long line;
     private @Nullable String totalsPlace;
 
-    private DelimitedRows(Path file, FileOptions options, Header header, List<Integer> positions) throws IOException {
+    private DelimitedRows(Path file, FileOptions options, Header header, Target target, List<Integer> positions)
+            throws IOException {
         this.keepTotalRow = options.keepTotalRow;
         this.skipUnknownColumns = options.skipUnknownColumns;
         this.header = header;
@@ -37,28 +40,26 @@ final class DelimitedRows implements RowSource {
         this.text = new TextFile(file, options, header.line());
         this.parser = header.format().parse(text.reader());
         this.records = parser.iterator();
-        int named = positions.size();
-        while (named > 0 && header.names().get(named - 1).isBlank()) {
-            named--;
-        }
-        this.namedFields = named;
-        this.lookalikes = new Lookalikes(
-                options, header.format().getDelimiterString(), header.names().subList(0, named), this::place);
+        this.quotedNulls = new QuotedNulls(file, options, header);
+        RowShape shape = new RowShape(header.names(), options, target);
+        this.namedFields = shape.names().size();
+        this.lookalikes = new Lookalikes(options, header.format(), shape, this::place);
     }
 
     static DelimitedRows open(Path file, FileOptions options, Target target, String usualDelimiter) throws IOException {
         Header header = Header.find(file, options, target, usualDelimiter);
         String place = options.columns.isEmpty() ? "line " + header.line() : "--columns";
-        return new DelimitedRows(file, options, header, target.positionsOf(header.names(), options, place));
+        return new DelimitedRows(file, options, header, target, target.positionsOf(header.names(), options, place));
     }
 
     @Override
     public @Nullable Map<Integer, Value> next() throws IOException {
         for (CSVRecord record = nextRecord(); record != null; record = nextRecord()) {
-            if (!isBlankFrom(record, 0)) {
-                String first = record.get(0);
-                totalsPlace =
-                        !keepTotalRow && first != null && TOTALS.matcher(first).matches() ? place() : null;
+            quotedNulls.advance();
+            Optional<String> first =
+                    record.stream().filter(value -> !isBlank(value)).findFirst();
+            if (first.isPresent()) {
+                totalsPlace = !keepTotalRow && TOTALS.matcher(first.get()).matches() ? place() : null;
                 return row(record);
             }
         }
@@ -101,7 +102,8 @@ final class DelimitedRows implements RowSource {
                 throw text.notText(place());
             }
             if (positions.get(field) != Target.UNKNOWN) {
-                row.put(positions.get(field), Value.ofText(value));
+                boolean isQuoted = value != null && quotedNulls.isText(field, value);
+                row.put(positions.get(field), new Value(value, isQuoted ? Value.Kind.QUOTED : Value.Kind.TEXT));
             } else if (!isBlank(value) && header.names().get(field).isBlank()) {
                 skipUnnamed(field);
             }
@@ -148,6 +150,8 @@ final class DelimitedRows implements RowSource {
 
     @Override
     public void close() throws IOException {
-        parser.close();
+        try (quotedNulls) {
+            parser.close();
+        }
     }
 }

@@ -3,7 +3,9 @@ package io.minitable.cli.load;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -19,6 +21,7 @@ import org.apache.commons.csv.QuoteMode;
 record Header(long line, CSVFormat format, List<String> names) {
     private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
     private static final int MAX_TITLE_LINES = 20;
+    private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
 
     static Header find(Path file, FileOptions options, Target target, String usualDelimiter) throws IOException {
         List<String> delimiters = options.delimiter != null
@@ -43,9 +46,11 @@ record Header(long line, CSVFormat format, List<String> names) {
                     best = candidate.knownNames(target) > best.knownNames(target) ? candidate : best;
                 }
             }
-            if (best.line > options.skipLines + 1) {
-                best.requireTitle(lines.get((int) (best.line - options.skipLines - 2)));
+            List<List<String>> above = new ArrayList<>();
+            for (int i = 0; options.skipLines + i + 1 < best.line; i++) {
+                above.add(values(lines.get(i), best.format));
             }
+            Titles.require(above, options.skipLines + 1L, new RowShape(best.names, options, target));
         }
         if (best.knownNames(target) == 0) {
             throw RowSource.badFile(
@@ -67,30 +72,22 @@ record Header(long line, CSVFormat format, List<String> names) {
     private static Header parse(long line, String text, CSVFormat plain) throws IOException {
         // Spaces around the header's delimiters are layout, and so they are in the rows.
         String delimiter = plain.getDelimiterString();
-        boolean padded = text.contains(delimiter + " ") || text.contains(" " + delimiter);
+        String bare = plain.isQuoteCharacterSet() ? QUOTED.matcher(text).replaceAll("_") : text;
+        boolean padded = bare.contains(delimiter + " ") || bare.contains(" " + delimiter);
         CSVFormat format = plain.builder()
                 .setIgnoreSurroundingSpaces(padded && !delimiter.isBlank())
                 .get();
-        try (CSVParser parser = CSVParser.parse(text, format)) {
-            List<String> names = parser.stream()
-                    .flatMap(CSVRecord::stream)
-                    .map(name -> name == null ? "" : name)
-                    .toList();
-            return new Header(line, format, names);
-        } catch (UncheckedIOException notThisFormat) {
-            return new Header(line, format, List.of());
-        }
+        return new Header(line, format, values(text, format));
     }
 
-    /** Sorting or joining files leaves rows above the header, and those must not be skipped as titles. */
-    private void requireTitle(String above) throws IOException {
-        List<String> values = parse(line - 1, above, format).names;
-        long filled = values.stream().filter(value -> !value.isBlank()).count();
-        if (values.size() == names.size() && filled > 1 && 2 * filled > names.size()) {
-            throw RowSource.badFile(
-                    "line " + (line - 1),
-                    "it looks like a row, but the header is below it",
-                    "Move the header up. If the lines above it are titles, pass --skip-lines " + (line - 1) + ".");
+    private static List<String> values(String text, CSVFormat format) throws IOException {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            return parser.stream()
+                    .flatMap(CSVRecord::stream)
+                    .map(value -> value == null ? "" : value)
+                    .toList();
+        } catch (UncheckedIOException notThisFormat) {
+            return List.of();
         }
     }
 

@@ -44,7 +44,8 @@ final class Import {
             CopyIn copy = connection
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
-                    .copyIn("COPY " + target.sqlName() + " FROM STDIN WITH (DEFAULT '\\D')");
+                    .copyIn("COPY " + target.sqlName() + " (" + target.sqlColumns()
+                            + ") FROM STDIN WITH (DEFAULT '\\D')");
             var spelling = new Spelling(options, target, rows::place);
             var piece = new StringBuilder();
             for (var row = rows.next(); row != null; row = rows.next()) {

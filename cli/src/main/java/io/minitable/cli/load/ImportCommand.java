@@ -15,7 +15,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.zip.ZipException;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -81,13 +80,14 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private static MinitableException unreadable(IOException failure) {
+    private MinitableException unreadable(IOException failure) {
         return RowSource.BAD_FILE.error(
                 switch (failure) {
                     case EOFException _ -> "it is cut short: its compressed data has no end";
-                    case ZipException _ -> "it is damaged, or is not gzipped: " + failure.getMessage();
                     case AccessDeniedException _ -> "there is no permission to read it";
-                    default -> "it cannot be read: " + failure.getMessage();
+                    default ->
+                        (TextFile.isGzipped(file) ? "it is damaged, or is not gzipped: " : "it cannot be read: ")
+                                + failure.getMessage();
                 });
     }
 

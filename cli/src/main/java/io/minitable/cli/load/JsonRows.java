@@ -24,6 +24,8 @@ final class JsonRows implements RowSource {
     private List<String> names = List.of();
     private List<Integer> positions = List.of();
     private long line;
+    private long rows;
+    private boolean mayBeColumns;
 
     JsonRows(Path file, FileOptions options, Target target) throws IOException {
         this.options = options;
@@ -40,6 +42,13 @@ final class JsonRows implements RowSource {
                     || (token == JsonToken.START_ARRAY
                             && parser.getParsingContext().getNestingDepth() == 1)) {
                 token = parser.nextToken();
+            }
+            if (token == null && rows == 1 && mayBeColumns) {
+                throw RowSource.badFile(
+                        place(),
+                        "the file's only object seems to hold whole columns",
+                        "Save an object for each row, as pandas does with orient='records'. If this is one row, put it"
+                                + " in [ and ].");
             }
             if (token == null) {
                 return null;
@@ -66,10 +75,15 @@ final class JsonRows implements RowSource {
     private Map<Integer, Value> row() throws IOException {
         List<String> keys = new ArrayList<>();
         List<Value> values = new ArrayList<>();
+        boolean allNested = true;
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
             keys.add(key);
-            values.add(value(parser.nextToken()));
+            allNested &= parser.nextToken().isStructStart();
+            values.add(value(parser.currentToken()));
         }
+        rows++;
+        mayBeColumns =
+                allNested && !keys.isEmpty() && parser.getParsingContext().inRoot();
         if (!keys.equals(names)) {
             positions = target.positionsOf(keys, options, place());
             names = keys;

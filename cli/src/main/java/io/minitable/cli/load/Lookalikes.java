@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Stops at a row of a delimited file that is well formed, and yet probably not what the file means. */
@@ -23,27 +24,32 @@ final class Lookalikes {
     private final int columns;
     private final Set<String> names;
     private final Supplier<String> place;
-
-    /** Commas and semicolons come with quotes. Files with other delimiters often have none. */
-    private final boolean doubtsQuotes;
-
+    private final RowShape shape;
+    private final boolean isPadded;
     private final boolean isDump;
 
-    Lookalikes(FileOptions options, String delimiter, List<String> names, Supplier<String> place) {
+    Lookalikes(FileOptions options, CSVFormat format, RowShape shape, Supplier<String> place) {
         this.options = options;
-        this.delimiter = delimiter;
-        this.columns = names.size();
-        this.names = names.stream().map(Lookalikes::plain).collect(toUnmodifiableSet());
+        this.delimiter = format.getDelimiterString();
+        this.columns = shape.names().size();
+        this.names = shape.names().stream().map(Lookalikes::plain).collect(toUnmodifiableSet());
         this.place = place;
-        this.doubtsQuotes = !options.quotes && !delimiter.equals(",") && !delimiter.equals(";");
+        this.shape = shape;
+        this.isPadded = format.getIgnoreSurroundingSpaces();
         this.isDump = delimiter.equals("\t") && options.nulls.contains(DUMPED_NULL);
     }
 
     /** The row has at least a value for each name. */
     void check(List<? extends @Nullable String> row) {
         String first = Objects.requireNonNullElse(row.getFirst(), "");
-        if (columns > 1 && names.contains(plain(first)) && isHeader(row)) {
-            throw RowSource.badFile(place.get(), "it repeats the header", "Remove the line.");
+        if ((columns > 1 || options.columns.isEmpty()) && names.contains(plain(first)) && isHeader(row)) {
+            throw RowSource.badFile(
+                    place.get(),
+                    "it repeats the header",
+                    columns > 1
+                            ? "Remove the line."
+                            : "Remove the line. If it is a value, name the column with --columns, and pass over any"
+                                    + " header with --skip-lines.");
         }
         if (first.startsWith(BYTE_ORDER_MARK)) {
             throw RowSource.badFile(
@@ -55,7 +61,7 @@ final class Lookalikes {
             if (value != null && !options.plainBackslashes && value.indexOf('\\') >= 0) {
                 checkBackslashes(value);
             }
-            if (value != null && doubtsQuotes && (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0)) {
+            if (value != null && !options.quotes && (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0)) {
                 checkLineBreaks(row);
             }
         }
@@ -92,13 +98,20 @@ final class Lookalikes {
 
     private void checkLineBreaks(List<? extends @Nullable String> row) {
         String text = row.stream().map(value -> Objects.toString(value, "")).collect(joining(delimiter));
-        if (text.lines()
-                .filter(line -> !line.isEmpty())
-                .allMatch(line -> Splitter.on(delimiter).splitToList(line).size() >= columns)) {
+        if (text.lines().filter(line -> !line.isEmpty()).allMatch(this::looksLikeRow)) {
             throw RowSource.badFile(
                     place.get(),
                     "a quotation mark here joins lines that each look like a row",
                     "If they are rows, pass --no-quotes. If they are one value, pass --quotes.");
         }
+    }
+
+    /** Text often holds commas and semicolons, so those count only if they part values as a row's would. */
+    private boolean looksLikeRow(String line) {
+        List<String> values = Splitter.on(delimiter).splitToList(line);
+        if (!delimiter.equals(",") && !delimiter.equals(";")) {
+            return values.size() >= columns;
+        }
+        return shape.fits(values) && (isPadded || !line.contains(delimiter + " "));
     }
 }

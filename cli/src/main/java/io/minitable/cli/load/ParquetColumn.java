@@ -38,11 +38,7 @@ record ParquetColumn(String name, String type, long decimalDigits, Value.Kind ki
             String type = (String) requireNonNull(described[1]);
             boolean nested = NESTED.matcher(type).matches();
             columns.add(new ParquetColumn(
-                    (String) requireNonNull(described[0]),
-                    type,
-                    decimalDigits(schema),
-                    nested ? Value.Kind.TEXT : kindOf(type),
-                    nested));
+                    (String) requireNonNull(described[0]), type, decimalDigits(schema), kindOf(type, nested), nested));
         }
         return columns;
     }
@@ -58,8 +54,8 @@ record ParquetColumn(String name, String type, long decimalDigits, Value.Kind ki
         return digits;
     }
 
-    private static Value.Kind kindOf(String type) {
-        if (NUMBER.matcher(type).matches()) {
+    private static Value.Kind kindOf(String type, boolean nested) {
+        if (!nested && NUMBER.matcher(type).matches()) {
             return Value.Kind.NUMBER;
         }
         return INSTANT.matcher(type).matches() ? Value.Kind.INSTANT : Value.Kind.TEXT;

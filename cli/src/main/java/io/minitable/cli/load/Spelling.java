@@ -40,7 +40,8 @@ final class Spelling {
         boolean isJsonString = type == Target.JSON && value.kind() == Value.Kind.JSON_STRING;
         boolean canBeEmpty = type == Types.VARCHAR || type == Types.CHAR || type == Types.BINARY || isJsonString;
         String text = value.text();
-        if (text == null || options.nulls.contains(text) || (!canBeEmpty && text.isBlank())) {
+        boolean mayMeanNull = !canBeEmpty || value.kind() != Value.Kind.QUOTED;
+        if (text == null || (mayMeanNull && options.nulls.contains(text)) || (!canBeEmpty && text.isBlank())) {
             return Optional.empty();
         }
         boolean isNumber = value.kind() == Value.Kind.NUMBER;
@@ -50,15 +51,15 @@ final class Spelling {
                         whole(isNumber ? text : number(position, text), isNumber);
                     case Types.REAL, Types.DOUBLE, Types.NUMERIC -> isNumber ? text : number(position, text);
                     case Types.DATE, Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE ->
-                        value.kind() == Value.Kind.INSTANT ? inSessionZone(position, text) : date(position, text);
-                    case Types.ARRAY -> array(position, text.strip());
+                        time(position, text, value.kind());
+                    case Types.ARRAY -> array(position, text.strip(), value.kind());
                     case Target.JSON -> isJsonString ? Json.quoted(text) : text;
                     default -> text;
                 });
     }
 
     /** An array is spelled as PostgreSQL or JSON does. Commas part its elements, so its numbers are always plain. */
-    private String array(int position, String text) {
+    private String array(int position, String text, Value.Kind kind) {
         List<@Nullable Object> elements;
         try {
             elements = text.startsWith("[")
@@ -71,7 +72,7 @@ final class Spelling {
         }
         return ArrayText.format(elements, element -> switch (target.typeNames().get(position)) {
             case "_int2", "_int4", "_int8" -> whole((String) element, false);
-            case "_date", "_timestamp", "_timestamptz" -> date(position, (String) element);
+            case "_date", "_timestamp", "_timestamptz" -> time(position, (String) element, kind);
             default -> (String) element;
         });
     }
@@ -90,6 +91,10 @@ final class Spelling {
         }
         Matcher whole = WHOLE_WITH_POINT.matcher(number);
         return whole.matches() && (hasNoGroups || whole.group(2).length() < 3) ? whole.group(1) : number;
+    }
+
+    private String time(int position, String text, Value.Kind kind) {
+        return kind == Value.Kind.INSTANT ? inSessionZone(position, text) : date(position, text);
     }
 
     /** A {@code date} or a {@code timestamp} takes the fields as they are written, and ignores their offset. */

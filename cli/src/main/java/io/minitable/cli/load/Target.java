@@ -1,7 +1,9 @@
 package io.minitable.cli.load;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import io.minitable.engine.Sql;
 import io.minitable.sql.value.TimeZones;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -12,6 +14,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 
@@ -26,6 +29,9 @@ import org.postgresql.PGConnection;
 record Target(String sqlName, List<String> columns, List<Integer> types, List<String> typeNames, ZoneId zone) {
     static final int UNKNOWN = -1;
     static final int JSON = Types.JAVA_OBJECT;
+
+    private static final Set<Integer> NUMBERS =
+            Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.REAL, Types.DOUBLE, Types.NUMERIC);
 
     static Target describe(Connection connection, String table) throws SQLException {
         String sqlName = connection.unwrap(PGConnection.class).escapeIdentifier(table);
@@ -53,6 +59,16 @@ record Target(String sqlName, List<String> columns, List<Integer> types, List<St
                 .filter(position -> plain(columns.get(position)).equals(plain(name)))
                 .toArray();
         return alike.length == 1 ? alike[0] : UNKNOWN;
+    }
+
+    boolean holdsNumbers(String name) {
+        int position = positionOf(name);
+        return position != UNKNOWN && NUMBERS.contains(types.get(position));
+    }
+
+    /** The columns by name, since their order may change before the rows are sent. */
+    String sqlColumns() {
+        return columns.stream().map(Sql::identifier).collect(joining(", "));
     }
 
     private static String plain(String name) {

@@ -11,7 +11,7 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -32,8 +32,13 @@ final class TextFile implements Closeable {
     TextFile(Path file, FileOptions options, long skipLines) throws IOException {
         sizeBytes = Files.size(file);
         counted = BoundedInputStream.builder().setPath(file).get();
-        boolean gzipped = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-        InputStream plain = gzipped ? new GZIPInputStream(counted, 1 << 16) : counted;
+        // Java's own decoder takes a file that is cut in the header of a later part for a whole one.
+        InputStream plain = isGzipped(file)
+                ? GzipCompressorInputStream.builder()
+                        .setInputStream(counted)
+                        .setDecompressConcatenated(true)
+                        .get()
+                : counted;
         BOMInputStream marked = BOMInputStream.builder()
                 .setInputStream(plain)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -48,6 +53,10 @@ final class TextFile implements Closeable {
         while (skipped < skipLines && reader.readLine() != null) {
             skipped++;
         }
+    }
+
+    static boolean isGzipped(Path file) {
+        return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
     }
 
     BufferedReader reader() {

@@ -12,11 +12,13 @@ record Value(@Nullable String text, Kind kind) {
     enum Kind {
         /** Spelled as the options say. */
         TEXT,
+        /** Text that its quotes set apart from a word for NULL. */
+        QUOTED,
         /** A string in a JSON file. It is spelled as the options say, and stays a string in a {@code jsonb}. */
         JSON_STRING,
         /** Spelled with a decimal point and no groups, whatever the options say. */
         NUMBER,
-        /** A point in time, with no time of day or date until a zone is named. */
+        /** A point in time, or a list of them, with no time of day or date until a zone is named. */
         INSTANT
     }
 

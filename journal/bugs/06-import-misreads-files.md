@@ -1,0 +1,25 @@
+# `import` dropped, joined or misread rows, and exited with 0
+
+**Found by** an independent tester (a model). The stray quotes were known, and had been exempted for commas and semicolons.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Up to 20 rows above a header that sorting or joining had moved down were skipped as titles. | Only the line right above the header was looked at, and only if over half of it was filled. | Every line above is looked at. One that fits the header and the columns of numbers is a row, unless it reads as a title (`Titles`). |
+| `1,"Hello` / `2,plain` / `3,bye"` became one row. | The check was off for commas, since prose has them. | It is on, but a line counts only if it fits the columns and has no space after a comma. |
+| A repeated header in a list, `Total bytes,,3` and `,Total,3` became rows. | The checks were narrower than the manual. | They are as the manual says. |
+| What `DataFrame.to_json` writes by default became one row of JSON texts. | Nothing looked for it. | A file whose only object has only nested values is refused. |
+| R's quoted `"NA"` became NULL under `--null NA`. | The parser tells bare from quoted for one word, and that was the empty one. | A second parser reads along for each word (`QuotedNulls`). |
+| A gzipped file that was cut in the header of a later part lost the rest. | Java's decoder takes that for the end. | Commons Compress decodes it. |
+| `", "` inside a quoted name trimmed all values. | The test for padding read the quoted text too. | It does not. |
+| A Parquet list of instants ignored `--time-zone`. | A list lost the kind of its elements. | It keeps it. |
+| An `ALTER TABLE` just before the `COPY` shifted the values. | `COPY` had no list of columns. | It names them. |
+
+**What was rejected.** Stopping at every line of a row's width would refuse a spreadsheet's padded titles, which the manual says need no option. Taking a quoted `"NA"`
+always for text, as `COPY` does, would store `NA` from files that quote everything. So it is text only if the file also has the word bare.
+
+**What is left.** A row above the header is still skipped if only one of its values is filled, and that has a space or a blank line below it. It is
+byte for byte what a spreadsheet writes for a title, so nothing can tell them apart.
+
+**Cost.** Some files that loaded now stop, and name their option. Each word of `--null` costs up to two more passes over a delimited file; not timed.
+
+**Tests.** `ImportTest`, of which 16 new cases failed before. The list of columns has no test of its own: it was shown with a proxy that holds the `COPY` back.
