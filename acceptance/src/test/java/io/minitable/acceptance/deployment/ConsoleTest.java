@@ -55,7 +55,22 @@ class ConsoleTest {
                 .contains(" 400 ");
         assertThat(post("localhost", "application/json", "SELECT 1; COMMIT; DROP TABLE console_kept"))
                 .contains(" 400 ");
+        assertThat(post("localhost", "application/json", "SELECT 7 /*/ ' */ -- '; COMMIT; DELETE FROM console_kept"))
+                .as("a driver would end this comment sooner than the gateway does")
+                .contains("200 OK", "[[\"7\"]]");
         assertThat(cluster.value("SELECT count(*) FROM console_kept")).isEqualTo("1");
+    }
+
+    @Test
+    void aListingIsCutByItsSizeAsWellAsItsRows() throws IOException {
+        String rows = "SELECT repeat('x', %d) || i FROM generate_series(1, %d) AS i";
+
+        assertThat(post("localhost", "application/json", rows.formatted(1, 200)))
+                .contains("\"cut\":false", "x200");
+        assertThat(post("localhost", "application/json", rows.formatted(1, 201)))
+                .contains("\"cut\":true", "x200");
+        String large = post("localhost", "application/json", rows.formatted(30_000, 150));
+        assertThat(large).contains("\"cut\":true").hasSizeBetween(1_000_000, 2_000_000);
     }
 
     @Test

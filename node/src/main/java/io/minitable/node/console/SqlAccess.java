@@ -12,23 +12,21 @@ import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
 
 /** The console's way to the gateway beside it. It runs single queries, and nothing that writes. */
 final class SqlAccess {
-    private static final int MAX_ROWS = 200;
+    private static final int MAX_QUERIES = 8;
+    private static final String MAX_ROW_BYTES = "8M";
 
     private final String url;
     private final Optional<Credentials> credentials;
+    private final Semaphore turns = new Semaphore(MAX_QUERIES, true);
     // A page asks every two seconds, and a login is slow on purpose.
     private final Cache<Login, Boolean> recentLogins = Caffeine.newBuilder()
             .maximumSize(100)
@@ -44,9 +42,6 @@ final class SqlAccess {
 
     /** A query, and the value of {@code minitable.sample} to run it under. */
     record Query(String sql, String sample) {}
-
-    record Result(
-            List<String> columns, List<List<@Nullable String>> rows, boolean cut, List<String> notices, long millis) {}
 
     SqlAccess(InetSocketAddress address, Settings settings) {
         InetAddress host =
@@ -76,12 +71,16 @@ final class SqlAccess {
         Properties properties = Credentials.jdbcProperties(credentials);
         properties.setProperty("user", login.user);
         properties.setProperty("password", login.password);
+        // The driver then sends a statement's text as it is, and does not split it by a grammar of its own.
+        properties.setProperty("preferQueryMode", "extendedForPrepared");
+        properties.setProperty("maxResultBuffer", MAX_ROW_BYTES);
         return DriverManager.getConnection(url, properties);
     }
 
-    Result run(Login login, Query query) throws SQLException {
-        // The parser refuses all but one query, and the transaction block then refuses any write.
+    Listing run(Login login, Query query) throws SQLException {
+        // The gateway reads the text with this same parser, and refuses any write in a transaction block.
         Parser.parseQuery(query.sql.replaceFirst(";\\s*$", ""));
+        turns.acquireUninterruptibly();
         try (Connection connection = connect(login);
                 PreparedStatement setting =
                         connection.prepareStatement("SELECT set_config('minitable.sample', ?, false)");
@@ -90,40 +89,9 @@ final class SqlAccess {
             setting.execute();
             connection.setAutoCommit(false);
             statement.setEscapeProcessing(false);
-            statement.setMaxRows(MAX_ROWS + 1);
-            long startNanos = System.nanoTime();
-            try (ResultSet rows = statement.executeQuery(query.sql)) {
-                long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-                return new Result(columnsOf(rows), firstRowsOf(rows), rows.next(), noticesOf(statement), millis);
-            }
+            return Listing.read(statement, query.sql);
+        } finally {
+            turns.release();
         }
-    }
-
-    private static List<String> columnsOf(ResultSet rows) throws SQLException {
-        List<String> columns = new ArrayList<>();
-        for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
-            columns.add(rows.getMetaData().getColumnLabel(i));
-        }
-        return columns;
-    }
-
-    private static List<List<@Nullable String>> firstRowsOf(ResultSet rows) throws SQLException {
-        List<List<@Nullable String>> values = new ArrayList<>();
-        while (values.size() < MAX_ROWS && rows.next()) {
-            List<@Nullable String> row = new ArrayList<>();
-            for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
-                row.add(rows.getString(i));
-            }
-            values.add(row);
-        }
-        return values;
-    }
-
-    private static List<String> noticesOf(Statement statement) throws SQLException {
-        List<String> notices = new ArrayList<>();
-        for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
-            notices.add(String.valueOf(notice.getMessage()));
-        }
-        return notices;
     }
 }
