@@ -29,7 +29,18 @@ public record Program(Process process, Path outputFile) implements AutoCloseable
 
     /** The same with more options for the JVM. */
     public static Program minitable(Path folder, List<String> javaOptions, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
+        return launch(folder, List.of(), javaOptions, arguments);
+    }
+
+    /** The same with its standard output sent to a file, so that only its errors are kept. */
+    public static Program minitableInto(Path output, Path folder, String... arguments) throws IOException {
+        return launch(folder, List.of("sh", "-c", "exec \"$@\" >\"$0\"", output.toString()), List.of(), arguments);
+    }
+
+    private static Program launch(Path folder, List<String> launcher, List<String> javaOptions, String... arguments)
+            throws IOException {
+        List<String> command = new ArrayList<>(launcher);
+        command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

@@ -60,7 +60,13 @@ public final class Main {
         commandsFor(arguments, commands).forEach(command -> root.addSubcommand(null, new CommandLine(command)));
         CommandLine line = Commands.of(root);
         line.getCommandSpec().version("minitable " + Main.class.getPackage().getImplementationVersion());
-        System.exit(line.execute(arguments));
+        int status = line.execute(arguments);
+        // System.out throws nothing when a disk is full.
+        if (System.out.checkError()) {
+            System.err.println("error: the command ran, but its output could not be written whole");
+            status = Math.max(status, 1);
+        }
+        System.exit(status);
     }
 
     /** Building all the commands from their annotations would take longer than starting the JVM. */

@@ -14,6 +14,7 @@ import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
 import io.minitable.node.local.LocalNode;
+import io.minitable.workload.servers.Sql;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -24,6 +25,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +161,32 @@ class CommandLineTest {
             assertThat(start.awaitExit(1)).contains("gateway-2 was ended by signal 9", "left running");
         }
         assertThat(gateways.getFirst().isHealthy()).isTrue();
+    }
+
+    @Test
+    void aClusterThatGrowsToThreeTabletServersKeepsThreeReplicas() throws Exception {
+        run(0, "cluster start --dir c --tablet-servers 1 --sample-servers 1 --base-port " + ports.first());
+        String url = "jdbc:postgresql://127.0.0.1:" + ports.first() + "/minitable";
+        try (Connection sql = DriverManager.getConnection(url, "minitable", "")) {
+            Sql.execute(sql, "CREATE TABLE earlier (id integer PRIMARY KEY)");
+            run(0, "cluster start --dir c --tablet-servers 3");
+            Sql.execute(sql, "CREATE TABLE later (id integer PRIMARY KEY)");
+
+            String replicas = "SELECT cardinality(replicas) FROM minitable.tablets";
+            assertThat(TestCluster.query(sql, replicas + " WHERE table_name = 'later'"))
+                    .containsExactly(List.of("3"));
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> TestCluster.query(sql, replicas).equals(List.of(List.of("3"), List.of("3"))));
+        }
+    }
+
+    @Test
+    void aCommandWhoseOutputCannotBeWrittenFails() throws Exception {
+        assumeTrue(Files.exists(Path.of("/dev/full")), "this system has no device that is always full");
+
+        assertThat(Program.minitableInto(Path.of("/dev/full"), folder, "certs", "--dir", "certs")
+                        .awaitExit(1))
+                .contains("output could not be written");
     }
 
     @Test

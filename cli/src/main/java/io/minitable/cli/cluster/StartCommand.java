@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code minitable cluster start}. It never stops a node, whatever goes wrong. */
+/** {@code minitable cluster start}. Whatever goes wrong, it leaves the other nodes running. */
 @Command(
         name = "start",
         description = "Start the cluster, or those of its nodes that are down, and wait until it takes SQL.")

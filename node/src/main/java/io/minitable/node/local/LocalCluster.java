@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Starts, finds and stops the processes of a cluster whose files are in one folder. */
 public final class LocalCluster {
@@ -91,11 +92,22 @@ public final class LocalCluster {
 
     /**
      * Starts the nodes that are down, and returns when the cluster takes SQL. If a node stops meanwhile, it fails and
-     * leaves the others running.
+     * leaves the others running. Controllers that keep too few replicas for a grown cluster are restarted in turn.
      *
      * @return the nodes that were still catching up a minute after that
      */
     public List<LocalNode> start() throws IOException {
+        List<LocalNode> behind = startThoseDown();
+        for (LocalNode controller : nodes(RoleName.CONTROLLER)) {
+            if (controller.isOutgrown()) {
+                stop(List.of(controller));
+                behind = startThoseDown();
+            }
+        }
+        return behind;
+    }
+
+    private List<LocalNode> startThoseDown() throws IOException {
         List<WatchedNode> watched = new ArrayList<>();
         for (LocalNode node : nodes()) {
             watched.add(WatchedNode.launch(node));
@@ -124,19 +136,30 @@ public final class LocalCluster {
 
     /** Asks every node to stop, and kills those that do not. */
     public void stop() {
-        nodes().forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
-        await(STOP_TIMEOUT, this::isStopped);
-        kill();
+        stop(nodes());
+    }
+
+    private static void stop(List<LocalNode> nodes) {
+        end(nodes, ProcessHandle::destroy);
+        end(nodes, ProcessHandle::destroyForcibly);
     }
 
     /** Ends every node at once, as a crash would. */
     public void kill() {
-        nodes().forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
-        await(STOP_TIMEOUT, this::isStopped);
+        end(nodes(), ProcessHandle::destroyForcibly);
+    }
+
+    private static void end(List<LocalNode> nodes, Consumer<ProcessHandle> signal) {
+        nodes.forEach(node -> node.process().ifPresent(signal));
+        await(STOP_TIMEOUT, () -> areStopped(nodes));
     }
 
     public boolean isStopped() {
-        return nodes().stream().allMatch(node -> node.process().isEmpty());
+        return areStopped(nodes());
+    }
+
+    private static boolean areStopped(List<LocalNode> nodes) {
+        return nodes.stream().allMatch(node -> node.process().isEmpty());
     }
 
     static void await(Duration timeout, BooleanSupplier condition) {

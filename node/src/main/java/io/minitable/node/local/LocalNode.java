@@ -35,6 +35,7 @@ public final class LocalNode {
 
     static final String LOGS_DIR = "logs";
 
+    private static final String TABLET_REPLICAS = "controller.tablet_replicas";
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
     private static final LoadingCache<Optional<Path>, HttpClient> HTTP_CLIENTS =
@@ -103,11 +104,7 @@ public final class LocalNode {
             return !Files.exists(pidFile)
                     ? Optional.empty()
                     : ProcessHandle.of(Long.parseLong(Files.readString(pidFile)))
-                            .filter(process -> process.info()
-                                    .arguments()
-                                    .filter(arguments -> Arrays.asList(arguments)
-                                            .contains(dataDir().toString()))
-                                    .isPresent());
+                            .filter(process -> hasArgument(process, dataDir().toString()));
         } catch (IOException unreadable) {
             throw new UncheckedIOException(unreadable);
         }
@@ -177,10 +174,24 @@ public final class LocalNode {
         layout.certificates().ifPresent(folder -> command.addAll(List.of("--certs", folder.toString())));
         Map<String, String> settings = new HashMap<>(layout.settings());
         if (layout.tabletServers() < 3) {
-            settings.putIfAbsent("controller.tablet_replicas", "1");
+            settings.putIfAbsent(TABLET_REPLICAS, "1");
         }
         settings.forEach((name, value) -> command.addAll(List.of("--set", name + "=" + value)));
         return command;
+    }
+
+    /** Whether it still runs with the one replica for each tablet that a smaller layout gave it. */
+    boolean isOutgrown() {
+        String oneReplica = TABLET_REPLICAS + "=1";
+        return !commandLine().contains(oneReplica)
+                && process().filter(process -> hasArgument(process, oneReplica)).isPresent();
+    }
+
+    private static boolean hasArgument(ProcessHandle process, String argument) {
+        return process.info()
+                .arguments()
+                .filter(arguments -> Arrays.asList(arguments).contains(argument))
+                .isPresent();
     }
 
     /** Sends the running process a signal, such as {@code STOP}, which Java has no call for. */
