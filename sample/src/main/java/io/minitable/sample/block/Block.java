@@ -1,7 +1,6 @@
 package io.minitable.sample.block;
 
 import static io.minitable.sample.block.Bytes.INT;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,7 +12,6 @@ import io.minitable.protocol.BlockFooter;
 import io.minitable.protocol.BlockSection;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,10 +45,9 @@ public final class Block {
 
     static final int VERSION_INDEX = -4;
     static final int OWN_COLUMNS = 4;
-    static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
-    /** The system may have dropped a mapped column from memory, and read it again from a failing disk. */
-    private static final long TRUST_NANOS = Duration.ofMinutes(1).toNanos();
+    /** The footer's length and checksum. */
+    public static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private static final AtomicLong LAST_ID = new AtomicLong();
 
@@ -61,9 +58,7 @@ public final class Block {
     private final List<Key> fences;
     private final Key lastKey;
     private final List<Integer> dictionaryNumbers;
-    private final AtomicReferenceArray<@Nullable Checked> columns;
-
-    private record Checked(BlockColumn column, long atNanos) {}
+    private final AtomicReferenceArray<@Nullable BlockColumn> columns;
 
     /** Reads and checks the footer. A column is checked when it is used. */
     public Block(MemorySegment bytes, ShardColumns shard) {
@@ -85,10 +80,12 @@ public final class Block {
         if (length <= 0 || length > end) {
             throw shard.damaged("a block has no footer");
         }
-        byte[] footer = bytes.asSlice(end - length, length).toArray(JAVA_BYTE);
-        if (checksum(ByteBuffer.wrap(footer)) != bytes.get(INT, end + Integer.BYTES)) {
-            throw shard.damaged("a block's footer fails its checksum");
-        }
+        byte[] footer = new byte[length];
+        new CheckedSection(
+                        bytes.asSlice(end - length, length),
+                        bytes.get(INT, end + Integer.BYTES),
+                        fault -> shard.damaged("a block's footer " + fault))
+                .get(0, footer, 0, length);
         try {
             return BlockFooter.parseFrom(footer);
         } catch (InvalidProtocolBufferException e) {
@@ -116,13 +113,12 @@ public final class Block {
         if (columnId >= storedColumns()) {
             return defaultColumn(columnId);
         }
-        Checked known = columns.get(columnId + OWN_COLUMNS);
-        long now = System.nanoTime();
-        if (known == null || now - known.atNanos > TRUST_NANOS) {
-            known = new Checked(load(columnId), now);
+        BlockColumn known = columns.get(columnId + OWN_COLUMNS);
+        if (known == null) {
+            known = load(columnId);
             columns.set(columnId + OWN_COLUMNS, known);
         }
-        return known.column;
+        return known;
     }
 
     /** The type of a column, which is {@code bigint} for the two that every block has. */
@@ -134,17 +130,17 @@ public final class Block {
 
     private BlockColumn load(int columnId) {
         BlockSection section = footer.getSections(columnId + OWN_COLUMNS);
-        MemorySegment stored = bytes.asSlice(section.getOffset(), section.getLength());
-        if (checksum(stored.asByteBuffer()) != section.getChecksum()) {
-            throw shard.damaged("column " + columnId + " of a block fails its checksum");
-        }
-        if (ColumnLayout.isInPlaceOfCells(Bytes.of(stored))) {
-            return new IntegerColumn(ColumnLayout.of(Bytes.of(stored)));
+        Bytes stored = Bytes.of(new CheckedSection(
+                bytes.asSlice(section.getOffset(), section.getLength()),
+                section.getChecksum(),
+                fault -> shard.damaged("column " + columnId + " of a block " + fault)));
+        if (ColumnLayout.isInPlaceOfCells(stored)) {
+            return new IntegerColumn(ColumnLayout.of(stored));
         }
         int dictionary = section.getDictionary();
         return parse(
                 columnId,
-                ColumnLayout.of(Bytes.of(stored)),
+                ColumnLayout.of(stored),
                 dictionary == 0 ? null : shard.dictionaries().get(dictionary));
     }
 
@@ -264,10 +260,10 @@ public final class Block {
         return dictionaryNumbers;
     }
 
-    /** Checks every column that has not been checked lately. */
+    /** Checks every column. */
     public void verify() {
         for (int columnId = -OWN_COLUMNS; columnId < storedColumns(); columnId++) {
-            column(columnId);
+            load(columnId);
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range of bytes, with little-endian numbers at any offset. A store's lie outside the heap. Those that a query makes lie in
+ * A range of bytes, with little-endian numbers at any offset. A store's lie outside the heap, and a block's are checked as they are read. Those that a query makes lie in
  * an array, so that the heap bounds them and they go with the query.
  *
  * <p>A segment could wrap that array too. But once the JIT compiler has seen both kinds of segment, it reads either slowly.
@@ -30,22 +30,30 @@ public final class Bytes {
     private final byte @Nullable [] array;
     private final int start;
     private final MemorySegment segment;
+    private final @Nullable CheckedSection section;
     private final int size;
 
-    private Bytes(byte @Nullable [] array, int start, MemorySegment segment, int size) {
+    private Bytes(
+            byte @Nullable [] array, @Nullable CheckedSection section, int start, MemorySegment segment, int size) {
         this.array = array;
+        this.section = section;
         this.start = start;
         this.segment = segment;
         this.size = size;
     }
 
     public static Bytes of(byte[] array) {
-        return new Bytes(array, 0, MemorySegment.NULL, array.length);
+        return new Bytes(array, null, 0, MemorySegment.NULL, array.length);
     }
 
     /** The segment lies outside the heap. */
     public static Bytes of(MemorySegment segment) {
-        return new Bytes(null, 0, segment, Math.toIntExact(segment.byteSize()));
+        return new Bytes(null, null, 0, segment, Math.toIntExact(segment.byteSize()));
+    }
+
+    /** They can only be read, as numbers or by {@link #get} and {@link #window}. */
+    static Bytes of(CheckedSection section) {
+        return new Bytes(null, section, 0, MemorySegment.NULL, section.size());
     }
 
     /** The segment that it was made of. */
@@ -63,7 +71,7 @@ public final class Bytes {
     }
 
     int start() {
-        return start;
+        return array == null ? 0 : start;
     }
 
     /** An array of {@link #MAX_WINDOW} bytes that begins with a copy of some. The calling thread has it until its next call. */
@@ -98,7 +106,9 @@ public final class Bytes {
     }
 
     public Bytes slice(int from, int length) {
-        return array == null ? of(segment.asSlice(from, length)) : new Bytes(array, start + from, segment, length);
+        return array == null && section == null
+                ? of(segment.asSlice(from, length))
+                : new Bytes(array, section, start + from, segment, length);
     }
 
     public Bytes from(int offset) {
@@ -107,18 +117,30 @@ public final class Bytes {
 
     /** Unsigned. */
     public int getByte(int offset) {
+        if (section != null) {
+            return (int) section.number(start + offset, Byte.BYTES) & 0xFF;
+        }
         return Byte.toUnsignedInt(array == null ? segment.get(JAVA_BYTE, offset) : array[start + offset]);
     }
 
     public char getChar(int offset) {
+        if (section != null) {
+            return (char) section.number(start + offset, Character.BYTES);
+        }
         return array == null ? segment.get(CHAR, offset) : charAt(array, start + offset);
     }
 
     public int getInt(int offset) {
+        if (section != null) {
+            return (int) section.number(start + offset, Integer.BYTES);
+        }
         return array == null ? segment.get(INT, offset) : intAt(array, start + offset);
     }
 
     public long getLong(int offset) {
+        if (section != null) {
+            return section.number(start + offset, Long.BYTES);
+        }
         return array == null ? segment.get(LONG, offset) : longAt(array, start + offset);
     }
 
@@ -139,7 +161,9 @@ public final class Bytes {
     }
 
     public void get(int offset, byte[] out, int outOffset, int length) {
-        if (array == null) {
+        if (section != null) {
+            section.get(start + offset, out, outOffset, length);
+        } else if (array == null) {
             MemorySegment.copy(segment, JAVA_BYTE, offset, out, outOffset, length);
         } else {
             System.arraycopy(array, start + offset, out, outOffset, length);

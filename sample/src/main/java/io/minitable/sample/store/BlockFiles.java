@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +106,8 @@ final class BlockFiles {
     private StoredBlock map(long number, boolean inBase, Place place) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(file(number), READ)) {
+            // On a bad sector this fails plainly. The block's own read of its trailer would fault.
+            channel.read(ByteBuffer.allocate(Block.TRAILER_BYTES), Math.max(0, channel.size() - Block.TRAILER_BYTES));
             MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             // This gives it the class that segments in memory have, so a scan's loops are compiled for one class.
             Block block = new Block(mapped.reinterpret(mapped.byteSize()), columns);

@@ -11,6 +11,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sample.store.ChurnedShard.Moment;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -137,6 +138,32 @@ class CheckpointTest {
                 .isInstanceOfSatisfying(
                         MinitableException.class,
                         error -> assertThat(error.state()).isEqualTo(SqlState.UNAVAILABLE));
+    }
+
+    /** A mapped page past a file's end faults as one on a bad sector does. */
+    @ParameterizedTest
+    @CsvSource({"flip, true", "unreadable, true", "unreadable, false"})
+    void harmToAMappedBlockIsFoundEvenJustAfterASoundRead(String harm, boolean readBefore) throws IOException {
+        store.reopen();
+        if (readBefore) {
+            store.assertHas(saved);
+        }
+        try (var file = new RandomAccessFile(files("1.block").getFirst().toFile(), "rw")) {
+            long place = file.length() * 9 / 10;
+            if (harm.equals("flip")) {
+                file.seek(place);
+                int sound = file.read();
+                file.seek(place);
+                file.write(sound ^ 1);
+            } else {
+                file.setLength(file.length() / 2);
+            }
+        }
+
+        assertThatThrownBy(() -> store.shard.scan(BAND, KeyRange.ALL, saved.at(), _ -> {}))
+                .isInstanceOf(MinitableException.class)
+                .hasMessageContaining("is damaged");
+        assertThat(store.shard.damaged()).isTrue();
     }
 
     @Test
