@@ -17,6 +17,9 @@ final class Frame {
     /** What a step notes of where each of its rows came from. */
     private static final int STEP_BYTES_A_ROW = 16;
 
+    /** A join, a function or a default can give every row a long string, so a block's size does not bound their copies. */
+    private static final int UNCOUNTED_STRING_BYTES = 1 << 20;
+
     private final Source source;
     private final @Nullable Block block;
     private final long[] wanted;
@@ -29,6 +32,9 @@ final class Frame {
 
     /** If set, it has fewer rows than {@link #wanted}, which is brought up to date only when it is needed. */
     private @Nullable Selection live;
+
+    private @Nullable Runnable accountant;
+    private long uncountedBytes;
 
     /** {@code block} is the one whose rows and numbering the source has, if any. */
     Frame(Source source, @Nullable Block block, long[] wanted) {
@@ -96,6 +102,20 @@ final class Frame {
             }
         }
         return computed.values();
+    }
+
+    /** Sets who counts the memory of the sink that is reading it, if one is. */
+    void setAccountant(@Nullable Runnable counter) {
+        accountant = counter;
+    }
+
+    /** Notes that a string was read, of which the sink may keep a copy. It fails if the query's memory is used up. */
+    void noteString(int bytes) {
+        uncountedBytes += bytes;
+        if (uncountedBytes > UNCOUNTED_STRING_BYTES && accountant != null) {
+            uncountedBytes = 0;
+            accountant.run();
+        }
     }
 
     /** About the memory that it keeps in use. */

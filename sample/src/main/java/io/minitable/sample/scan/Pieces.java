@@ -61,10 +61,10 @@ final class Pieces extends AbstractIterator<RowBatch> {
             }
             for (int column = 0; column < columns.size(); column++) {
                 write(piece, column, columns.get(column), rows[position]);
+                if (piece.sizeBytes() > PIECE_BYTES + ValueCounts.MAX_BYTES) {
+                    throw ValueCounts.tooLarge();
+                }
             }
-        }
-        if (piece.sizeBytes() > PIECE_BYTES + ValueCounts.MAX_BYTES) {
-            throw ValueCounts.tooLarge();
         }
         return piece.finish();
     }

@@ -100,6 +100,9 @@ final class Ranking implements Comparator<Ranking.Row> {
         long[] ranks = new long[keys.size()];
         long nulls = 0;
         for (int key = 0; key < ranks.length; key++) {
+            if (strings[key] != null) {
+                strings[key].countIn(batch.frame());
+            }
             if (numbers[key] != null) {
                 ranks[key] = vectors[key].values[position];
                 nulls |= (vectors[key].isNull(position) ? 1L : 0L) << key;

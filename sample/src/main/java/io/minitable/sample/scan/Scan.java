@@ -97,7 +97,10 @@ final class Scan {
 
         @Override
         public boolean accept(Selection rows) {
+            Frame frame = rows.frame();
+            frame.setAccountant(this::account);
             boolean holds = sink.accept(rows);
+            frame.setAccountant(null);
             account();
             checkpoint.run();
             return holds;

@@ -2,6 +2,7 @@ package io.minitable.sample.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.sample.block.Bitmaps;
 import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.BytesColumn;
 import java.util.Arrays;
@@ -86,6 +87,16 @@ final class StringExtremes implements Accumulator {
     @Override
     public BlockColumn column(int from, int count, long[] nulls) {
         return ResultColumns.strings(from, count, nulls, group -> requireNonNull(best[group]));
+    }
+
+    /** The strings are copied into pages, and those into the column. */
+    @Override
+    public long columnBytes(int from, int count, long[] nulls) {
+        long bytes = 0;
+        for (int i = 0; i < count; i++) {
+            bytes += Bitmaps.get(nulls, i) ? 0 : sizeOf(best[from + i]);
+        }
+        return 2 * bytes;
     }
 
     @Override

@@ -59,12 +59,12 @@ final class StringPool {
                 ownCodes = ownCodes(last);
             }
             if (codes.max >= ownCodes) {
-                translate(coded.dictionary());
+                translate(coded.dictionary(), batch.frame());
             }
             return codes;
         }
 
-        private void translate(Dictionary dictionary) {
+        private void translate(Dictionary dictionary, Frame frame) {
             long[] values = codes.values;
             for (int i = 0; i < codes.count; i++) {
                 int code = (int) values[i];
@@ -75,6 +75,7 @@ final class StringPool {
                         pending.add(i, dictionary, code);
                         number(pending, values);
                         translation[code - ownCodes] = (int) values[i] + 1;
+                        frame.noteString(dictionary.length(code));
                     }
                 }
             }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Strings implements Expression {
     private final ColumnReference reference;
     private final Vector out = new Vector();
+    private @Nullable Frame frame;
     private @Nullable BytesColumn column;
     private BytesColumn.@Nullable Reader reader;
 
@@ -21,7 +22,13 @@ final class Strings implements Expression {
 
     /** Moves to the column of these rows. */
     BytesColumn open(Selection rows) {
+        countIn(rows.frame());
         return open(reference.in(rows));
+    }
+
+    /** Has the strings that it reads from now on {@linkplain Frame#noteString noted} by the frame that is being scanned. */
+    void countIn(Frame scanned) {
+        frame = scanned;
     }
 
     private BytesColumn open(BlockColumn next) {
@@ -48,12 +55,15 @@ final class Strings implements Expression {
             reader = requireNonNull(column).reader();
         }
         reader.seek((int) row);
+        if (frame != null) {
+            frame.noteString(reader.length());
+        }
         return reader;
     }
 
     /** A copy of the string of any row, which moves this to that row's column. */
-    byte @Nullable [] copy(Frame frame, int row) {
-        return open(frame.column(reference.scalar(), row)).nulls().get(row) ? null : copy(at(row));
+    byte @Nullable [] copy(Frame ofRow, int row) {
+        return open(ofRow.column(reference.scalar(), row)).nulls().get(row) ? null : copy(at(row));
     }
 
     static byte[] copy(BytesColumn.Reader cell) {

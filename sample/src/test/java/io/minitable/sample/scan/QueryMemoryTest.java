@@ -1,6 +1,7 @@
 package io.minitable.sample.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -26,6 +27,24 @@ class QueryMemoryTest {
                 .filter(pool -> pool.getName().equals("direct"))
                 .mapToLong(BufferPoolMXBean::getMemoryUsed)
                 .sum();
+    }
+
+    @Test
+    void copiesOfALongDefaultAreCountedAsTheyAreMade() {
+        var schema = TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id");
+        var shard = new TestShard(schema, 1);
+        shard.put(LongStream.range(0, 1000).mapToObj(List::of).toList());
+        shard.columns().widen(schema.withColumn(new Column("text", ColumnType.TEXT, false, "x".repeat(200_000))));
+        var max = new PartialAggregate(PartialAggregate.Function.MAX, List.of(Columns.stored(1, SqlType.TEXT)), null);
+        var byId = new Fragment(
+                List.of(), List.of(), List.of(Columns.stored(0, SqlType.BIGINT)), true, List.of(max), List.of(), null);
+        try (var pool = new ScanPool(1, Thread::startVirtualThread)) {
+            var executor = new ScanExecutor(pool, 8 << 20, 0);
+            try (ScanExecutor.Query query = executor.open(shard.view(), Twin.NO_DERIVER, Requester.UNKNOWN, () -> {})) {
+                assertThatThrownBy(() -> query.run(byId)).hasMessageContaining("out of memory");
+                assertThat(executor.workBytes()).isLessThan(12 << 20);
+            }
+        }
     }
 
     @Test

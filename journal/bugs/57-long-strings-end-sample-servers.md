@@ -1,0 +1,15 @@
+# One `max()` of a long text ended both sample servers
+
+**Found by** an independent tester (a model). A 60 kB text from a small table went through `max()` into 30,000 groups. The server ran out of heap, and the gateway's retry ended its twin.
+
+**Cause.** A query's memory was counted after each block. A block is at most 63 MB, but a join, a function or a default gives each of its 64,512 rows a string that the block does not hold.
+
+**Fix.** Every copy that a sink keeps is of a string that it has just read, so the count is now also taken after each megabyte of strings read. That covers extremes, group keys,
+counted values and the ties of top lists. The column of an extreme's results is counted before it is made, and a result row is checked after each value. The query
+then takes the usual way: the reserve, and after that DuckDB in its capped process.
+
+**What is left.** The columns that are computed for one block are each bounded at 64 MB, but not together. A query that ends one server is still sent to the next.
+
+**Cost.** An addition for each string read; not timed.
+
+**Test.** `QueryMemoryTest.copiesOfALongDefaultAreCountedAsTheyAreMade`.
