@@ -91,7 +91,7 @@ final class OpenReplica {
         this.worker = worker;
         this.meters = meters;
         opened.frontiers.forEach(band -> band.parts().forEach(part -> filled.put(part.range(), true)));
-        history.opened(opened.frontiers, assignment.table().descriptor());
+        history.opened(assignment.table().descriptor());
     }
 
     long tableId() {

@@ -3,7 +3,6 @@ package io.minitable.sample.replica;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.core.KeyRange;
-import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.ExportReply;
@@ -16,10 +15,8 @@ import io.minitable.protocol.WitnessedKeys;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.Witness;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -80,14 +77,15 @@ final class ShardHistory {
         return new ShardHistory(shardId, files, ShardHistoryRecord.getDefaultInstance());
     }
 
-    /** A store without a record is new, or has lost it. Its frontiers then stand for a history with no branch. */
-    void opened(Collection<KeyRangeMap<Long>> frontiers, TableDescriptor table) {
+    /** False for a new store. The record is saved before any rows, so a store with rows and none has lost a file. */
+    boolean isRecorded() {
+        return recorded;
+    }
+
+    void opened(TableDescriptor table) {
         if (!recorded) {
             recorded = true;
             lastAbandonedTabletId = lastAbandoned(table);
-            for (KeyRangeMap<Long> band : frontiers) {
-                band.parts().forEach(part -> witness.hear(part.range(), Lineages.of(List.of(), part.value())));
-            }
         }
     }
 
@@ -110,7 +108,7 @@ final class ShardHistory {
 
     /** Witnesses all that a replica has whose rows it {@link #canAdopt}. */
     void adopt(ExportReply export, TableDescriptor table) {
-        opened(List.of(), table);
+        opened(table);
         if (!hearAll(witness, export)) {
             throw new IllegalStateException("the copy of shard " + shardId + " is of another history");
         }

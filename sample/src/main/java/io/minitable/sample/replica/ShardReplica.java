@@ -188,7 +188,7 @@ final class ShardReplica {
         }
         return setAsideIfCondemned()
                 .thenCompose(_ -> loadHistory())
-                .thenCompose(loaded -> worker.call(() -> openStore(wanted.table))
+                .thenCompose(loaded -> worker.call(() -> openStore(wanted.table, loaded.isRecorded()))
                         .thenCompose(opened -> {
                             loaded.noteAssignment(wanted.table.descriptor(), wanted.catalogVersion);
                             Optional<ReplicaCopy> planned =
@@ -213,10 +213,14 @@ final class ShardReplica {
         });
     }
 
-    private OpenReplica.Opened openStore(Catalog.Table table) {
+    private OpenReplica.Opened openStore(Catalog.Table table, boolean hasHistory) {
         ShardStore store = storage.open(shardId, table.schema());
         try {
-            return new OpenReplica.Opened(store, store.savedFrontiers().values());
+            var opened = new OpenReplica.Opened(store, store.savedFrontiers().values());
+            if (!hasHistory && !opened.isEmpty()) {
+                throw SqlState.DATA_CORRUPTED.error("the history of shard " + shardId + " is missing");
+            }
+            return opened;
         } catch (RuntimeException failure) {
             store.close();
             throw failure;

@@ -264,16 +264,17 @@ class SampleServerTest {
     }
 
     @Test
-    void aStoreThatLostItsRecordIsCheckedByItsFrontiers() {
+    void aStoreThatLostItsRecordIsDamagedAndNoSignOfLostWrites() {
         process.crash();
         disk.saveHistory(SHARD, ByteString.EMPTY);
         start();
         branches = Lineages.branch(branches, 1, seconds(99));
+        world.runFor(SOME_FOLDS);
 
-        assertThat(deliver(100, 110)).extracting(Gap::getDeclined).containsExactly(true);
-
-        world.runFor(SECOND);
-        assertThat(disk.aside()).extracting(Aside::defect).containsExactly(Defect.LOST_HISTORY);
+        assertFails(SqlState.UNAVAILABLE, () -> read(100));
+        assertThat(deliver(100, 110)).singleElement().matches(gap -> !gap.hasFrontier() && !gap.getDeclined());
+        assertThat(disk.aside()).extracting(Aside::defect).containsExactly(Defect.DAMAGED);
+        assertThat(recollections).isEmpty();
     }
 
     @Test
