@@ -120,6 +120,7 @@ final class CheckedSection {
         return (int) crc.getValue();
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
     private void require(boolean matches) {
         if (!matches) {
             // The JVM throws the error of a failed copy only at a later call, such as this one.
