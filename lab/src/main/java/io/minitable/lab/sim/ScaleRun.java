@@ -43,6 +43,9 @@ public final class ScaleRun {
     private final int shards;
     private final Consumer<String> report;
 
+    /** The load on each controller, tablet server and sample server, and the whole cluster's messages a second by method. */
+    public record Phase(Map<NodeRole, List<Load>> loads, Map<String, Double> messagesByMethod) {}
+
     public ScaleRun(int tabletServers, int tablets, Consumer<String> report) {
         this.shards = Math.max(2, tabletServers / SERVERS_FOR_EACH_SHARD);
         this.cluster = new SimulatedCluster(world, SETTINGS, tabletServers, shards);
@@ -51,18 +54,18 @@ public final class ScaleRun {
         this.report = report;
     }
 
-    /** Gives the loads on the tablet servers, the sample servers and the controllers while nothing fails. */
-    public Map<NodeRole, List<Load>> run() {
+    /** Gives the phase in which nothing fails. */
+    public Phase run() {
         return run(STEADY);
     }
 
     /** The same over a longer time, in which the clients' random choices even out. */
-    Map<NodeRole, List<Load>> run(Duration measured) {
+    Phase run(Duration measured) {
         var _ = phase("nodes register", cluster::awaitHealthy);
         var _ = phase("a table and its sample are made", () -> workload.createTable(TABLE, tablets, shards, "50%"));
         workload.start(Duration.ofMillis(5));
         world.runFor(STEADY.multipliedBy(2));
-        Map<NodeRole, List<Load>> steady = phase("nothing fails", () -> world.runFor(measured));
+        Phase steady = phase("nothing fails", () -> world.runFor(measured));
         reportState();
         var _ = phase("a tablet server is lost and its replicas are rebuilt", this::loseATabletServer);
         var _ = phase("the controllers' leader restarts", this::restartTheControllersLeader);
@@ -98,7 +101,7 @@ public final class ScaleRun {
         workload.awaitFresh(TABLE);
     }
 
-    private Map<NodeRole, List<Load>> phase(String name, Runnable work) {
+    private Phase phase(String name, Runnable work) {
         long startNanos = world.nowNanos();
         Traffic traffic = new Traffic(cluster);
         work.run();
@@ -128,7 +131,7 @@ public final class ScaleRun {
                 + traffic.messagesByMethod().entrySet().stream()
                         .map(rate -> "%s %,.0f".formatted(rate.getKey(), rate.getValue()))
                         .collect(Collectors.joining(", ")));
-        return loads;
+        return new Phase(loads, traffic.messagesByMethod());
     }
 
     private void reportState() {

@@ -2,6 +2,8 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.lab.sim.ScaleRun.Phase;
+import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
@@ -11,19 +13,34 @@ import org.junit.jupiter.api.Test;
 class ScaleRunTest {
     private static final Duration MEASURED = Duration.ofSeconds(20);
 
+    /**
+     * What a server's timers send the controllers each second, with the answers: 2 for heartbeats, 2 for reports, 1.2 for the
+     * arbiter, 0.2 for the catalog and under 0.2 for checks of leaders.
+     */
+    private static final double ROUTINE_MESSAGES = 5.6;
+
     @Test
     void aTabletServersLoadDoesNotGrowWithTheClusterAndTheControllersGrowsOnlyWithItsServers() {
-        Map<NodeRole, List<Load>> small = new ScaleRun(10, 40, _ -> {}).run(MEASURED);
-        Map<NodeRole, List<Load>> large = new ScaleRun(40, 160, _ -> {}).run(MEASURED);
-        assertThat(meanMessages(large.get(NodeRole.TABLET))).isLessThan(1.2 * meanMessages(small.get(NodeRole.TABLET)));
-        assertThat(large.get(NodeRole.TABLET))
+        Phase small = new ScaleRun(10, 40, _ -> {}).run(MEASURED);
+        Phase large = new ScaleRun(40, 160, _ -> {}).run(MEASURED);
+        assertThat(meanMessages(large, NodeRole.TABLET)).isLessThan(1.2 * meanMessages(small, NodeRole.TABLET));
+        assertThat(large.loads().get(NodeRole.TABLET))
                 .allSatisfy(load -> assertThat(load.peers()).isLessThan(16));
-        double forEachAddedServer =
-                3 * (meanMessages(large.get(NodeRole.CONTROLLER)) - meanMessages(small.get(NodeRole.CONTROLLER))) / 30;
-        assertThat(forEachAddedServer).isLessThan(6);
+        assertThat((routineMessages(large) - routineMessages(small)) / 30).isLessThan(ROUTINE_MESSAGES);
+        assertThat((messagesForWrites(large) - messagesForWrites(small)) / 30).isLessThan(0.6);
     }
 
-    private static double meanMessages(List<Load> loads) {
-        return loads.stream().mapToDouble(Load::messages).average().orElseThrow();
+    private static double routineMessages(Phase phase) {
+        return 3 * meanMessages(phase, NodeRole.CONTROLLER) - messagesForWrites(phase);
+    }
+
+    /** Servers that were written to report their lineages. The controllers commit those, in messages that count at both ends. */
+    private static double messagesForWrites(Phase phase) {
+        return phase.messagesByMethod().get(KeeperMethods.REPORT_HISTORY.name())
+                + 2 * phase.messagesByMethod().get("replication.control.batch");
+    }
+
+    private static double meanMessages(Phase phase, NodeRole role) {
+        return phase.loads().get(role).stream().mapToDouble(Load::messages).average().orElseThrow();
     }
 }
