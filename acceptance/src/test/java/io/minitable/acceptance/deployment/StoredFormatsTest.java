@@ -1,30 +1,62 @@
 package io.minitable.acceptance.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.workload.servers.Sql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens the folder that {@code formats/make-folder} wrote. Its address is part of it, so the ports are fixed. */
+/** Opens what {@code formats/make-folder} wrote with each release. A folder's address is part of it, so the ports are fixed. */
 class StoredFormatsTest {
+    private static final String URL = "jdbc:postgresql://127.0.0.1:9873/minitable";
     private static final String TOTALS =
             "SELECT count(*), sum(price), count(DISTINCT site), max(seen)::date, count(*) FILTER (WHERE note = 'none') FROM kept";
 
-    @Test
-    void aFolderOfFormat1OpensWhole(@TempDir Path folder) throws Exception {
-        Path archive = TestCluster.ROOT.resolve("acceptance/src/test/resources/formats/format-1.tar.gz");
-        Program.start(folder, Map.of(), "tar", "xzf", archive.toString()).awaitExit(0);
+    @TempDir
+    Path folder;
 
-        try (Program _ = Program.minitable(
+    @Test
+    void aFolderOfFormat1OpensWhole() throws Exception {
+        try (Program _ = startOn("format-1", "data")) {
+            eventually(StoredFormatsTest::assertAllIsThere);
+        }
+    }
+
+    @Test
+    void aFolderOfTheSecondReleaseOpensWhole() throws Exception {
+        try (Program _ = startOn("release-2", "data")) {
+            eventually(StoredFormatsTest::assertAllIsThere);
+            eventually(StoredFormatsTest::assertWhatOnlyTheSecondReleaseHad);
+        }
+    }
+
+    @Test
+    void aBackupOfTheSecondReleaseIsRestoredWhole() throws Exception {
+        try (Program _ = startOn("release-2", "empty")) {
+            eventually(() -> DriverManager.getConnection(URL, "minitable", "").close());
+            try (Connection admin = DriverManager.getConnection(URL, "minitable", "")) {
+                Sql.execute(admin, "CALL minitable.restore('" + folder.resolve("backup") + "')");
+            }
+            eventually(StoredFormatsTest::assertAllIsThere);
+            eventually(StoredFormatsTest::assertWhatOnlyTheSecondReleaseHad);
+        }
+    }
+
+    private Program startOn(String archiveName, String dataDir) throws Exception {
+        Path archive = TestCluster.ROOT.resolve("acceptance/src/test/resources/formats/" + archiveName + ".tar.gz");
+        Program.start(folder, Map.of(), "tar", "xzf", archive.toString()).awaitExit(0);
+        return Program.minitable(
                 folder,
                 "node",
                 "--roles=controller,tablet,sample,gateway",
@@ -32,22 +64,40 @@ class StoredFormatsTest {
                 "--join=127.0.0.1:9871",
                 "--port=9871",
                 "--sql-port=9873",
-                "--data-dir=data",
-                "--set=controller.tablet_replicas=1")) {
-            await().atMost(TestCluster.PATIENCE).ignoreExceptions().untilAsserted(StoredFormatsTest::assertAllIsThere);
+                "--data-dir=" + dataDir,
+                "--set=backup.locations=" + folder,
+                "--set=controller.tablet_replicas=1");
+    }
+
+    private static void eventually(ThrowingRunnable assertion) {
+        await().atMost(TestCluster.PATIENCE).ignoreExceptions().untilAsserted(assertion);
+    }
+
+    private static void assertWhatOnlyTheSecondReleaseHad() throws SQLException {
+        try (Connection bob = DriverManager.getConnection(URL, "bob", "sesame")) {
+            for (String table : List.of("typed", "typed TABLESAMPLE BERNOULLI (100)")) {
+                assertThat(TestCluster.query(bob, "SELECT headers, tags, lang, seen < now() FROM " + table))
+                        .containsExactly(List.of("{\"a\": null, \"b\": [1.50]}", "{x,NULL}", "en ", "t"));
+            }
+            assertThat(TestCluster.query(bob, "SELECT sum(pages) FROM sites")).containsExactly(List.of("400"));
+            assertThat(TestCluster.query(bob, "SELECT id FROM emptied")).containsExactly(List.of("2"));
+            assertThat(TestCluster.query(bob, "SELECT 1 FROM pg_roles WHERE rolname = 'eve'"))
+                    .isEmpty();
+            assertThatThrownBy(() -> Sql.execute(bob, "SELECT * FROM draft")).hasMessageContaining("does not exist");
+            assertThatThrownBy(() -> Sql.execute(bob, "DROP VIEW sites")).hasMessageContaining("permission denied");
         }
     }
 
     private static void assertAllIsThere() throws SQLException {
-        try (Connection ada =
-                DriverManager.getConnection("jdbc:postgresql://127.0.0.1:9873/minitable", "ada", "sesame")) {
+        try (Connection ada = DriverManager.getConnection(URL, "ada", "sesame")) {
             List<String> totals = List.of("400", "20050.00", "3", "2027-01-01", "399");
             assertThat(TestCluster.query(ada, TOTALS)).containsExactly(totals);
             assertThat(TestCluster.query(ada, TOTALS + " TABLESAMPLE BERNOULLI (100)"))
                     .containsExactly(totals);
-            assertThat(TestCluster.query(ada, "SELECT rate FROM minitable.samples WHERE state = 'ready'"))
+            assertThat(TestCluster.query(
+                            ada, "SELECT rate FROM minitable.samples WHERE state = 'ready' AND table_name = 'kept'"))
                     .hasSize(2);
-            assertThat(TestCluster.query(ada, "SELECT 1 FROM minitable.tablets"))
+            assertThat(TestCluster.query(ada, "SELECT 1 FROM minitable.tablets WHERE table_name = 'kept'"))
                     .hasSize(2);
         }
     }

@@ -3,11 +3,9 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.lab.sim.ScaleRun.Phase;
-import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ScaleRunTest {
@@ -41,6 +39,9 @@ class ScaleRunTest {
     }
 
     private static double meanMessages(Phase phase, NodeRole role) {
-        return phase.loads().get(role).stream().mapToDouble(Load::messages).average().orElseThrow();
+        return phase.loads().get(role).stream()
+                .mapToDouble(Load::messages)
+                .average()
+                .orElseThrow();
     }
 }
