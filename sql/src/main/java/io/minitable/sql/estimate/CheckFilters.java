@@ -23,7 +23,7 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         boolean picksByOwnEstimate = false;
         boolean readsSample = rows.readsSample();
         for (Scalar condition : conditions) {
-            Read read = reader.readAnswer(condition);
+            Read read = reader.readCondition(condition);
             Kind kind = read.meaning().kind();
             if (kind == Kind.PADDING && (shape == Shape.PADDED_ROWS || isNullTest(condition))) {
                 throw Refusal.AGGREGATE_OF_PADDING.error();

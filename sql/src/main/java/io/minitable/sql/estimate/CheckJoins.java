@@ -97,7 +97,7 @@ record CheckJoins(Estimator estimator) {
                         left.support() == null ? right.support() : left.support())
                 .withMeanings(isLateral && !left.key().isUniqueOn(List.of()) ? perGroup(right) : right.meanings());
         ScalarReader reader = estimator.reader(joined);
-        Read condition = reader.readAnswer(join.condition());
+        Read condition = reader.readCondition(join.condition());
         Relation rows = new Join(join.kind(), left.relation(), right.relation(), condition.scalar());
         Optional<Probe.Test> lookup = Lookups.testOf(left, conditions, reader, List.of(right))
                 .filter(_ -> join.kind() != JoinKind.LEFT)

@@ -7,10 +7,12 @@ import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
+import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +20,7 @@ import java.util.Optional;
 
 /** Decides what a subquery's value means. One that looks for sampled rows is believed only if it finds some. */
 record CheckSubqueries(ScalarReader reader) {
-    Read read(Subquery subquery) {
+    Read read(Subquery subquery, Claims claims) {
         Lineage input = reader.input();
         Lineage inner = reader.inner(subquery);
         Meaning value = subquery.kind() == SubqueryKind.SCALAR
@@ -46,7 +48,13 @@ record CheckSubqueries(ScalarReader reader) {
         return switch (subquery.kind()) {
             case SCALAR -> scalar(subquery, inner, value, isCorrelated);
             case ARRAY -> array(subquery, inner, isCorrelated);
-            case ANY, EXISTS -> new Read(search(subquery, inner, isCorrelated), value);
+            case ANY, EXISTS ->
+                new Read(
+                        search(
+                                subquery,
+                                claims.includes(false) ? withLeadersKnown(subquery, inner) : inner,
+                                isCorrelated),
+                        value);
         };
     }
 
@@ -97,7 +105,15 @@ record CheckSubqueries(ScalarReader reader) {
 
     private Read scalar(Subquery subquery, Lineage inner, Meaning value, boolean isCorrelated) {
         if (inner.shape() == Shape.COMPLETE || inner.shape().isGroups()) {
-            return new Read(rewritten(subquery, inner), value);
+            // A group may be missing only because it is unsampled. A missing estimate is a gap, but a missing label is
+            // a claim.
+            boolean needsGroup = !value.kind().isEstimate()
+                    && !reader.input().shape().isRows()
+                    && (inner.shape() == Shape.GROUPS
+                            || (inner.shape().isGroups()
+                                    && limitOf(subquery.relation()).isPresent()));
+            Scalar found = rewritten(subquery, inner);
+            return new Read(needsGroup ? scaling().found(found) : found, value);
         }
         if (isCorrelated && reader.input().shape() != Shape.COMPLETE) {
             throw Refusal.JOIN.error();
@@ -105,6 +121,28 @@ record CheckSubqueries(ScalarReader reader) {
         return new Read(
                 scaling().found(rewritten(subquery, inner)),
                 isCorrelated ? value.or(Meaning.of(Kind.POSITIONAL)) : value);
+    }
+
+    /** An exact row is outside the top groups only if well-filled groups take all their places. */
+    private Lineage withLeadersKnown(Subquery subquery, Lineage inner) {
+        Variable support = inner.support();
+        if (inner.shape() != Shape.LEADING_GROUPS
+                || support == null
+                || reader.input().readsSample()) {
+            return inner;
+        }
+        return limitOf(subquery.relation())
+                .filter(limit -> limit.count() > 0)
+                .map(limit -> inner.with(ThinGroups.fillingPlaces(inner.relation(), support, limit.count())))
+                .orElse(inner);
+    }
+
+    private static Optional<Limit> limitOf(Relation rows) {
+        return switch (rows) {
+            case Project project -> limitOf(project.input());
+            case Limit limit -> Optional.of(limit);
+            default -> Optional.empty();
+        };
     }
 
     private Read array(Subquery subquery, Lineage inner, boolean isCorrelated) {

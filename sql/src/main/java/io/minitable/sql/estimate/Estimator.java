@@ -119,7 +119,7 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
 
     private Lineage project(Project project, Lineage input) {
         Map<Variable, Meaning> meanings = new HashMap<>();
-        List<Binding> bindings = reader(input).readColumns(project.bindings(), meanings);
+        List<Binding> bindings = reader(input).readAll(project.bindings(), meanings);
         Variable support = input.support();
         if (support != null) {
             bindings = Trees.append(bindings, new Binding(support, support));

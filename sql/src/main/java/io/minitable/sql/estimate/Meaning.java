@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param oneRow for a count, or arithmetic on one, what it comes to for a group of one row, and of none
  * @param isPerGroup whether a correlated subquery, a lateral join or a window estimated it from each row's own part of
  *     the sample. Such values are as noisy as those of groups, even where no row is missing.
+ * @param absence what {@link #whenAbsent} gives, where that does not follow from the others
  */
-record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
+record Meaning(
+        Kind kind,
+        @Nullable OneRow oneRow,
+        boolean isPerGroup,
+        @Nullable Absence absence) {
     static final Meaning EXACT = new Meaning(Kind.EXACT, null);
     static final Meaning STATISTIC = new Meaning(Kind.STATISTIC, null);
 
     Meaning(Kind kind, @Nullable OneRow oneRow) {
-        this(kind, oneRow, false);
+        this(kind, oneRow, false, null);
     }
 
     /** An expression of several kinds is of the last of them. */
@@ -74,7 +79,21 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
         return new Meaning(
                 Collections.max(List.of(kind, other.kind)),
                 oneRow == null ? other.oneRow : oneRow,
-                isPerGroup || other.isPerGroup);
+                isPerGroup || other.isPerGroup,
+                absence == null ? other.absence : absence);
+    }
+
+    Meaning with(@Nullable Absence replacement) {
+        return new Meaning(kind, oneRow, isPerGroup, replacement);
+    }
+
+    /** What it comes to if the sample lacks some kind of row, where that is known. */
+    @Nullable
+    Absence whenAbsent() {
+        if (oneRow != null) {
+            return new Absence(List.of(new Absence.Edge(oneRow.whenAbsent, oneRow.onSource)));
+        }
+        return absence == null && kind == Kind.TOTAL ? Absence.OF_TOTAL : absence;
     }
 
     /** The meaning beside the rows that another outer join added, where the value may be anything. */
@@ -83,6 +102,6 @@ record Meaning(Kind kind, @Nullable OneRow oneRow, boolean isPerGroup) {
     }
 
     Meaning perGroup(boolean varies) {
-        return new Meaning(kind, oneRow, varies && kind.isEstimate());
+        return new Meaning(kind, oneRow, varies && kind.isEstimate(), absence);
     }
 }

@@ -56,6 +56,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         FILLED,
         /** The same, but it is only asked of groups that are under one of the tests of stability. */
         FILLED_IF_TESTED,
+        /** Groups that are not thin take all the places of a top list. */
+        PLACES_FILLED,
         /** There are groups. */
         NOT_EMPTY,
         /** The same, under a test of stability. */
@@ -169,6 +171,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                 "the estimates are the same without thin groups, and on each half of the sample";
             case STABLE_LISTING -> "the same rows are listed without thin groups";
             case FILLED, FILLED_IF_TESTED -> "few sampled rows are in thin groups";
+            case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
             case ENOUGH_KEYS, ENOUGH_KEYS_OF_GROUPS -> "enough of the keys are sampled";
         };
@@ -199,6 +202,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         Summary whole = summaries.getLast();
         return switch (test) {
             case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
+            case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);
             case ENOUGH_KEYS, ENOUGH_KEYS_OF_GROUPS ->

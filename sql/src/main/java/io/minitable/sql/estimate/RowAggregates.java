@@ -92,7 +92,7 @@ final class RowAggregates {
                     scaling.scale(name, value), new Meaning(Kind.TOTAL, isCount(aggregate) ? scaling.oneRow() : null));
         }
         scaling.noteUnscaled(name);
-        return switch (name) {
+        Read read = switch (name) {
             case "min" -> new Read(extreme(aggregate, value, 0), Meaning.of(Kind.MINIMUM));
             case "max" -> new Read(extreme(aggregate, value, 1), Meaning.of(Kind.MAXIMUM));
             case "bool_or" -> new Read(oneSided(value, true), Meaning.STATISTIC);
@@ -100,6 +100,7 @@ final class RowAggregates {
             default ->
                 new Read(value, ScaleAggregates.LISTS.contains(name) ? Meaning.of(Kind.LIST) : Meaning.STATISTIC);
         };
+        return new Read(read.scalar(), read.meaning().with(Absence.of(aggregate)));
     }
 
     /** A truth that one sampled row can prove, and no number of them can disprove. */

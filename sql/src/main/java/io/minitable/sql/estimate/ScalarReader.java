@@ -29,7 +29,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
     List<Binding> readAll(List<Binding> bindings, Map<Variable, Meaning> meanings) {
         List<Binding> rewritten = new ArrayList<>();
         for (Binding binding : bindings) {
-            Read read = readAnswer(binding.value());
+            Read read = readAnswer(binding.value(), Claims.BOTH);
             meanings.put(binding.variable(), read.meaning());
             if (nested.scaling().isUniform(read.scalar())) {
                 nested.scaling().noteUniform(binding.variable());
@@ -39,25 +39,13 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
         return rewritten;
     }
 
-    /** The same for the columns of a projection, where a test for some row is shown and so must have found one. */
-    List<Binding> readColumns(List<Binding> bindings, Map<Variable, Meaning> meanings) {
-        List<Binding> rewritten = new ArrayList<>(readAll(bindings, meanings));
-        for (int i = 0; i < bindings.size(); i++) {
-            Binding column = rewritten.get(i);
-            if (meanings.getOrDefault(column.variable(), Meaning.EXACT).kind().isEstimate()) {
-                rewritten.set(
-                        i,
-                        new Binding(
-                                column.variable(),
-                                new ZeroTests(this).witnessed(bindings.get(i).value(), column.value())));
-            }
-        }
-        return rewritten;
+    /** Reads a whole condition, which must not pick anything because rows are absent. */
+    Read readCondition(Scalar condition) {
+        return readAnswer(condition, Claims.IF_TRUE);
     }
 
-    /** Reads a whole column or condition, which must not claim that rows are absent. */
-    Read readAnswer(Scalar scalar) {
-        Read read = read(scalar);
+    private Read readAnswer(Scalar scalar, Claims claims) {
+        Read read = read(scalar, claims);
         if (read.meaning().kind().isEstimate() && new ZeroTests(this).claimsAbsence(scalar, true)) {
             throw Refusal.ZERO_COUNT.error();
         }
@@ -65,15 +53,20 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
     }
 
     Read read(Scalar scalar) {
+        return read(scalar, Claims.NONE);
+    }
+
+    /** With a check on each test in it that could make such a claim for want of a sampled row. */
+    Read read(Scalar scalar, Claims claims) {
         if (scalar instanceof Variable variable) {
             return new Read(variable, nested.perGroupMeaningOf(variable).orElse(input.meaningOf(variable)));
         }
         if (scalar instanceof Subquery subquery) {
-            return new CheckSubqueries(this).read(subquery);
+            return new CheckSubqueries(this).read(subquery, claims);
         }
         List<Read> operands = new ArrayList<>();
         Scalar rewritten = scalar.map(operand -> {
-            operands.add(read(operand));
+            operands.add(read(operand, claims.ofOperand(scalar, operands.size(), this)));
             return operands.getLast().scalar();
         });
         Meaning.Kind kind = operands.stream()
@@ -83,6 +76,14 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
         if (kind == Meaning.Kind.EXACT) {
             return new Read(rewritten, Meaning.EXACT);
         }
+        Read read = combined(rewritten, kind, operands);
+        return new Read(
+                new Witnesses(nested.scaling(), input, claims).require(rewritten, operands, read.scalar()),
+                read.meaning());
+    }
+
+    /** An expression whose operands are rewritten, and of which the highest is of this kind. */
+    private Read combined(Scalar rewritten, Meaning.Kind kind, List<Read> operands) {
         if (kind.isEstimate() && rewritten instanceof Call call && ARRAY_LENGTHS.contains(call.name())) {
             throw Refusal.LENGTH_OF_LIST.error();
         }
@@ -106,8 +107,9 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
             case Call call when !kind.isEstimate() -> Meaning.of(new Padding(this).kindOf(call, operands));
             case Call call ->
                 new Meaning(
-                        kindOf(call, kind, operands),
-                        cuts.isLowFloor(call, operands) ? null : Thresholds.follow(call, operands));
+                                kindOf(call, kind, operands),
+                                cuts.isLowFloor(call, operands) ? null : Thresholds.follow(call, operands))
+                        .with(Absence.follow(call, operands));
             default -> Meaning.of(kind.isEstimate() ? kind : Meaning.Kind.PADDING);
         };
         meaning = meaning.perGroup(

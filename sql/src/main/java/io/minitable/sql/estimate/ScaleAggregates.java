@@ -140,7 +140,9 @@ final class ScaleAggregates {
         if (written.name().equals("grouping")) {
             return new Read(aggregates.add(written), Meaning.EXACT);
         }
-        Read read = reader.read(written);
+        // A number that is made of groups is judged by a probe, which allows for a few that lack a row.
+        boolean isProbed = !input.key().isUniqueOn(List.of()) && Numbers.isNumber(written.type());
+        Read read = reader.read(written, isProbed ? Claims.NONE : Claims.BOTH);
         Meaning operands = read.meaning();
         Aggregate aggregate = (Aggregate) read.scalar();
         if (!isExact && written.name().equals("bit_xor")) {

@@ -47,7 +47,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         List<Binding> columns = new ArrayList<>(Binding.passThrough(input.ownColumns()));
         Map<Variable, Meaning> meanings = new HashMap<>();
         for (Binding binding : windowing.windows()) {
-            ScalarReader.Read read = reader.read(binding.value());
+            ScalarReader.Read read = reader.read(binding.value(), Claims.BOTH);
             Window window = (Window) binding.value();
             Binding computed = scaling.variables().bind("window", plain((Window) read.scalar()));
             ScalarReader.Read result = estimate(window, read.meaning(), computed.variable());
@@ -189,6 +189,11 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
             var ofGroups = new GroupAggregates(reader);
             if (ofGroups.isSumOfTotals(function)) {
                 scaling.noteSumOfTotals();
+                return new ScalarReader.Read(
+                        computed,
+                        Meaning.STATISTIC.with(reader.read(function.arguments().getFirst())
+                                .meaning()
+                                .whenAbsent()));
             }
             return new ScalarReader.Read(
                     computed, ofGroups.carriesLabel(function) ? Meaning.of(Kind.ORDINAL) : Meaning.STATISTIC);

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -78,6 +79,19 @@ final class ThinGroups {
         Scalar strays = new Scalar.Raw("CASE WHEN {0} = 1 THEN {1} END", List.of(support, weight), SqlType.DOUBLE);
         return Probe.of(Probe.Test.FILLED_IF_TESTED, groups, List.of(), List.of(weight, strays), List.of())
                 .attached();
+    }
+
+    /** Asks that so many of the groups are not thin. */
+    static Relation fillingPlaces(Relation groups, Scalar support, long places) {
+        Scalar isFilled = new Scalar.Raw("CAST(NOT ({0}) AS INTEGER)", List.of(isThin(support)), SqlType.INTEGER);
+        return Probe.of(Probe.Test.PLACES_FILLED, groups, List.of(), List.of(isFilled), List.of(Numbers.real((double)
+                        places)))
+                .attached();
+    }
+
+    /** Judges what {@link #fillingPlaces} asks. */
+    static boolean fillPlaces(Summary summary) {
+        return summary.total(0) >= Math.max(1, summary.total(1));
     }
 
     /** Judges what {@link #filled} asks. */

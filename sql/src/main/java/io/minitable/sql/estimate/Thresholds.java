@@ -120,26 +120,27 @@ final class Thresholds {
     }
 
     static boolean splitsOneRow(Meaning.OneRow count, String operator, double limit) {
-        return passes(count.onSource(), operator, limit) != passes(count.onSample(), operator, limit);
+        return holds(count.onSource(), operator, limit) != holds(count.onSample(), operator, limit);
     }
 
     /** Whether the comparison comes out as {@code outcome} for no rows, but not for one. */
     static boolean singlesOutZero(Meaning.OneRow count, String operator, double limit, boolean outcome) {
-        boolean expected = outcome != Set.of("<>", ">=", "<=").contains(operator);
-        return passes(count.whenAbsent(), operator, limit) == expected
-                && passes(count.onSource(), operator, limit) != expected;
+        return holds(count.whenAbsent(), operator, limit) == outcome
+                && holds(count.onSource(), operator, limit) != outcome;
     }
 
-    /** For {@code <>}, {@code >=} and {@code <=}, this is the opposite comparison. */
-    private static boolean passes(double value, String operator, double limit) {
+    static boolean holds(double value, String operator, double limit) {
         return switch (operator) {
-            case "=", "<>" -> value == limit;
-            case "<", ">=" -> value < limit;
-            default -> value > limit;
+            case "=" -> value == limit;
+            case "<>" -> value != limit;
+            case "<" -> value < limit;
+            case "<=" -> value <= limit;
+            case ">" -> value > limit;
+            default -> value >= limit;
         };
     }
 
-    private static @Nullable DoubleBinaryOperator arithmetic(String operator) {
+    static @Nullable DoubleBinaryOperator arithmetic(String operator) {
         return switch (operator) {
             case "+" -> Double::sum;
             case "-" -> (left, right) -> left - right;

@@ -5,18 +5,15 @@ import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds conditions that hold because an estimated count is zero, which are anti-joins by another name. The opposite
- * test is sound, since a sampled row exists.  So is one that only guards a division.
+ * test is sound, since a sampled row exists.  So is one that only guards a division. These plain forms are refused whatever the
+ * sample has, and {@link Witnesses} judge all others by its rows.
  */
 record ZeroTests(ScalarReader reader) {
     /** Whether finding no sampled row is what gives the condition this outcome. */
@@ -45,63 +42,42 @@ record ZeroTests(ScalarReader reader) {
         };
     }
 
-    /**
-     * A column that shows whether some row exists, as a truth or as a choice between constants, must have found the row.
-     *
-     * @param rewritten the same column with its operands rewritten
-     */
-    Scalar witnessed(Scalar column, Scalar rewritten) {
-        if (column instanceof Cast cast && rewritten instanceof Cast other) {
-            return new Cast(witnessed(cast.value(), other.value()), other.type());
-        }
-        if (column instanceof Call call && call.name().equals("case") && rewritten instanceof Call other) {
-            List<Scalar> parts = new ArrayList<>(other.arguments());
-            if (parts.size() == 3 && parts.subList(1, 3).stream().allMatch(Constant.class::isInstance)) {
-                if (claimsAbsence(call.arguments().getFirst(), true)) {
-                    throw Refusal.ZERO_COUNT.error();
-                }
-                parts.set(0, witnessed(call.arguments().getFirst(), parts.getFirst()));
-            }
-            return new Call(other.name(), parts, other.type());
-        }
-        Scaling scaling = reader.nested().scaling();
-        if (column instanceof Call call && comparesWithZero(call, false)) {
-            return scaling.witnessed(rewritten, true);
-        }
-        // A test of the whole table's maximum or minimum asks whether some row lies beyond the bar.
-        return Conditions.comparison(column)
-                .filter(test -> reader.input().shape() == Shape.COMPLETE
-                        && !Set.of("=", "<>").contains(test.operator()))
-                .flatMap(test -> Optional.of(
-                                reader.read(test.operand()).meaning().kind())
-                        .filter(Meaning.Kind::isExtreme)
-                        .map(kind -> scaling.witnessed(
-                                rewritten, test.operator().startsWith(kind == Meaning.Kind.MAXIMUM ? ">" : "<"))))
-                .orElse(rewritten);
-    }
-
-    /** A branch whose result is a number or NULL fills a gap, as {@code coalesce} would. A text or a truth makes a claim. */
+    /** A number among estimates fills a gap, as {@code coalesce} would. A text, a truth or a code makes a claim. */
     private boolean labelsAbsence(List<Scalar> parts) {
-        return !Numbers.isNumber(parts.getLast().type())
+        return (!Numbers.isNumber(parts.getLast().type())
+                        || resultsOf(parts).stream().allMatch(Constant.class::isInstance))
                 && IntStream.range(0, parts.size() / 2).anyMatch(branch -> claimsAbsence(parts.get(2 * branch), true));
     }
 
-    /** {@code count(*) FILTER (WHERE ok) = count(*)} says that no other row exists. */
+    /** The values among the parts of a {@code CASE}. */
+    static List<Scalar> resultsOf(List<Scalar> parts) {
+        return IntStream.range(0, parts.size())
+                .filter(i -> i % 2 == 1 || i == parts.size() - 1)
+                .mapToObj(parts::get)
+                .toList();
+    }
+
     private boolean equality(Call call, boolean outcome) {
         if (outcome == call.name().equals("=")
-                && call.arguments().stream().noneMatch(Constant.class::isInstance)
-                && call.arguments().stream()
-                        .anyMatch(operand -> reader.read(operand).meaning().kind() == Meaning.Kind.TOTAL)
-                && call.arguments().stream().noneMatch(this::isStatisticOfGroups)) {
+                && equatesTotals(call.arguments().stream().map(reader::read).toList())) {
             throw Refusal.EQUALITY.error();
         }
         return comparesWithZero(call, outcome);
     }
 
+    /** {@code count(*) FILTER (WHERE ok) = count(*)} says that no other row exists. */
+    static boolean equatesTotals(List<ScalarReader.Read> operands) {
+        return operands.stream().anyMatch(operand -> operand.meaning().kind() == Meaning.Kind.TOTAL)
+                && operands.stream()
+                        .noneMatch(operand -> operand.scalar() instanceof Constant || isStatisticOfGroups(operand));
+    }
+
     /** Such as the largest of their totals, which picks a group by its rank. */
-    private boolean isStatisticOfGroups(Scalar value) {
-        Meaning meaning = reader.read(value).meaning();
-        return !(value instanceof Call) && meaning.kind() == Meaning.Kind.STATISTIC && meaning.oneRow() == null;
+    private static boolean isStatisticOfGroups(ScalarReader.Read value) {
+        Meaning meaning = value.meaning();
+        return !(value.scalar() instanceof Call)
+                && meaning.kind() == Meaning.Kind.STATISTIC
+                && meaning.oneRow() == null;
     }
 
     private boolean comparesWithZero(Call call, boolean outcome) {

@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded panels on samples, compared with the source. {@code -Dqueries=2000} runs more. */
 class GeneratedPanelsTest {
@@ -59,6 +61,54 @@ class GeneratedPanelsTest {
             "SELECT hid, q FROM (#) t JOIN (SELECT hid % 2 k, count(*) q FROM hosts GROUP BY 1) d ON k = hid % 2",
             "SELECT q FROM visits JOIN notes USING (id), (SELECT sum(quota) q FROM hosts) d GROUP BY 1",
             "SELECT hid, q FROM (#) t, (SELECT count(*) q FROM hosts a JOIN hosts b USING (hid)) d");
+
+    /** Each is zero on the samples, and not on the source. */
+    private static final List<String> NOTHING = List.of(
+            "count(*) FILTER (WHERE failed)",
+            "sum(failed::int)",
+            "count(*) - count(*) FILTER (WHERE NOT failed)",
+            "coalesce(sum(price) FILTER (WHERE failed), 0)",
+            "count(DISTINCT hid) FILTER (WHERE failed)",
+            "100.0 * count(*) FILTER (WHERE failed) / count(*)",
+            "round(count(*) FILTER (WHERE failed) * 1e6 / nullif(count(qty), 0), 1)",
+            "1 - count(*) FILTER (WHERE NOT failed)::float8 / count(*)",
+            "1 - sum(qty) FILTER (WHERE NOT failed)::float8 / sum(qty)",
+            "avg(failed::int)",
+            "100 - 100 * avg(CASE WHEN failed THEN 0 ELSE 1 END)",
+            "max(failed::int)");
+
+    private static final List<String> ZERO_TESTS = List.of(
+            "# = 0",
+            "# > 0",
+            "0 < #",
+            "# <> 0",
+            "# <= 0",
+            "# IN (0, -1)",
+            "# IS NOT DISTINCT FROM 0",
+            "nullif(#, 0) IS NULL",
+            "sign(#) = 1",
+            "max(id) FILTER (WHERE failed) IS NULL",
+            "count(*) FILTER (WHERE NOT failed) = count(*)");
+
+    private static final List<String> WRAPPINGS = List.of(
+            "NOT (#)",
+            "(#) IS NOT TRUE",
+            "(#) IS FALSE",
+            "(#) = true",
+            "coalesce(#, false)",
+            "(#) AND count(*) > 100",
+            "(#)::int = 1",
+            "CASE WHEN count(*) > 100 THEN # END");
+
+    private static final List<String> CLAIMS = List.of(
+            "SELECT # FROM visits",
+            "SELECT hid % 2, (#)::int FROM visits GROUP BY 1",
+            "SELECT json_build_object('clean', #)::text FROM visits",
+            "SELECT 'status: ' || CASE WHEN # THEN 'a' ELSE 'b' END FROM visits",
+            "SELECT CASE WHEN count(*) < 100 THEN 'few' WHEN # THEN 'a' ELSE 'b' END FROM visits",
+            "SELECT CASE WHEN count(*) < 100 THEN 0 WHEN # THEN 1 ELSE 2 END FROM visits",
+            "SELECT CASE WHEN # THEN 'none' ELSE sum(qty) / sum(qty) || ' in 1' END FROM visits",
+            "SELECT lag(#, 0) OVER () FROM visits");
 
     @AutoClose
     private static LocalTables tables;
@@ -165,16 +215,72 @@ class GeneratedPanelsTest {
         assertThat(answer(sql, "100%", random)).as(sql).isEqualTo(truth(sql));
     }
 
-    private static void assertRightOrRefused(String sql, RandomGenerator random) {
-        try {
-            assertThat(answer(sql, any(List.of("20%", "50%"), random), random))
-                    .as(sql)
-                    .isEqualTo(truth(sql));
-        } catch (MinitableException refusal) {
-            assertThat(refusal.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
-            assertThat(refusal.hint()).contains("minitable.sample");
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSampleNeverSaysThatThereAreNoErrors(int seed) {
+        var random = new SplittableRandom(seed);
+        for (int i = 0; i < 2; i++) {
+            assertRightOrRefused(any(CLAIMS, random).replace("#", zeroTest(random)), random);
         }
-        assertThat(answer(sql, "100%", random)).as(sql).isEqualTo(truth(sql));
+        // A group may be missing from a listing, but none may be listed for want of a row.
+        String sql = "SELECT hid % 2 FROM visits GROUP BY 1 HAVING " + zeroTest(random);
+        assertThat(unlessRefused(sql, random).orElse(List.of())).as(sql).isSubsetOf(truth(sql));
+    }
+
+    private static String zeroTest(RandomGenerator random) {
+        String test = any(ZERO_TESTS, random).replace("#", "(" + any(NOTHING, random) + ")");
+        for (int i = random.nextInt(3); i > 0; i--) {
+            test = any(WRAPPINGS, random).replace("#", test);
+        }
+        return test;
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k FROM generate_series(0, 1) k WHERE k NOT IN (SELECT hid % 2 FROM visits WHERE failed GROUP BY 1 ORDER BY count(*) DESC LIMIT 3)",
+                "SELECT k, (SELECT hid % 2 FROM visits WHERE failed AND hid % 2 = k GROUP BY 1) IS NULL FROM generate_series(0, 1) k",
+                "SELECT k, (SELECT failed FROM visits WHERE failed AND hid % 2 = k GROUP BY 1 ORDER BY count(*) DESC LIMIT 1) FROM generate_series(0, 1) k",
+                "SELECT k, g IS NULL FROM generate_series(0, 1) k LEFT JOIN (SELECT hid % 2 g FROM visits WHERE failed GROUP BY 1) t ON g = k",
+                "SELECT max(k) FILTER (WHERE e = 0)::text, bool_or(e = 0) FROM (SELECT 1 k, avg(failed::int) e FROM visits) t",
+                "SELECT string_agg(k::text, ',' ORDER BY k) FILTER (WHERE e = 0) FROM (SELECT hid % 2 k, sum(failed::int) e FROM visits GROUP BY 1) t",
+                "SELECT sum(sum(failed::int)) OVER () = 0 FROM visits GROUP BY hid % 2",
+                "SELECT sum(failed::int)::int::boolean FROM visits",
+                "SELECT least(sum(failed::int), 1) FROM visits",
+                "SELECT CASE WHEN sum(failed::int) = 0 THEN count(*) ELSE 0 END FROM visits"
+            })
+    void norDoesItSaySoInOtherWords(String sql) {
+        assertRightOrRefused(sql, new SplittableRandom(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CASE WHEN sum(failed::int) = 0 THEN 0 ELSE 0 / sum(failed::int) END FROM visits",
+                "SELECT CASE WHEN sum(failed::int) > 0 THEN 0 * avg(qty) FILTER (WHERE failed) ELSE 0 END FROM visits",
+                "SELECT CASE WHEN count(*) = 0 THEN 'n/a' ELSE count(*) / count(*) || ' in 1' END FROM visits",
+                "SELECT (count(*) FILTER (WHERE qty = 1) = 0)::int, coalesce(avg(qty) > 0, false) FROM visits",
+                "SELECT hid % 2, CASE WHEN lag(count(*)) OVER (ORDER BY hid % 2) IS NULL THEN 'first' END FROM visits GROUP BY 1",
+                "SELECT k FROM generate_series(0, 3) k WHERE k NOT IN (SELECT hid FROM visits GROUP BY 1 ORDER BY count(*) DESC LIMIT 1)"
+            })
+    void guardsAndTestsThatFoundTheirRowsAreAnswered(String sql) {
+        assertThat(answer(sql, "20%", new SplittableRandom(1))).isEqualTo(truth(sql));
+    }
+
+    private static void assertRightOrRefused(String sql, RandomGenerator random) {
+        List<String> truth = truth(sql);
+        assertThat(unlessRefused(sql, random).orElse(truth)).as(sql).isEqualTo(truth);
+        assertThat(answer(sql, "100%", random)).as(sql).isEqualTo(truth);
+    }
+
+    private static Optional<List<String>> unlessRefused(String sql, RandomGenerator random) {
+        try {
+            return Optional.of(answer(sql, any(List.of("20%", "50%"), random), random));
+        } catch (MinitableException refusal) {
+            assertThat(refusal.state()).as(sql).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+            assertThat(refusal.hint()).as(sql).contains("minitable.sample");
+            return Optional.empty();
+        }
     }
 
     private static List<String> answer(String sql, String rate, RandomGenerator random) {

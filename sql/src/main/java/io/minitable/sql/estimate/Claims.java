@@ -1,0 +1,70 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The outcomes of a test that reach the analyst as statements about the source. */
+enum Claims {
+    /** The test only guards a division or fills a gap, or is judged in another way. */
+    NONE,
+    /** It picks rows or groups. Those that it leaves out may be missing from any sample. */
+    IF_TRUE,
+    IF_FALSE,
+    /** It is shown, or something that is made of it. */
+    BOTH;
+
+    private static Claims of(boolean ifTrue, boolean ifFalse) {
+        return ifTrue ? (ifFalse ? BOTH : IF_TRUE) : (ifFalse ? IF_FALSE : NONE);
+    }
+
+    boolean includes(boolean outcome) {
+        return this == BOTH || this == (outcome ? IF_TRUE : IF_FALSE);
+    }
+
+    /** Those of an operand, given that these are the expression's. */
+    Claims ofOperand(Scalar expression, int position, ScalarReader reader) {
+        if (this == NONE || expression instanceof Scalar.Raw) {
+            return NONE;
+        } else if (expression instanceof Aggregate aggregate) {
+            return aggregate.children().get(position).equals(aggregate.filter()) ? IF_TRUE : BOTH;
+        }
+        return switch (expression instanceof Call call ? call.name() : "") {
+            case "and", "or", "is true" -> this;
+            case "not", "is false" -> of(includes(false), includes(true));
+            case "case" -> ofBranch(expression.children(), position, reader);
+            default -> BOTH;
+        };
+    }
+
+    private Claims ofBranch(List<Scalar> parts, int position, ScalarReader reader) {
+        if (position % 2 == 1 || position == parts.size() - 1) {
+            return parts.get(position).type().equals(SqlType.BOOLEAN) ? this : BOTH;
+        }
+        List<Scalar> estimates = ZeroTests.resultsOf(parts).stream()
+                .filter(result -> reader.read(result).meaning().kind().isEstimate())
+                .toList();
+        boolean divides = estimates.stream()
+                .anyMatch(result -> Scalars.contains(
+                        result,
+                        part -> part instanceof Call call
+                                && call.name().equals("/")
+                                && reader.read(call.arguments().getLast())
+                                        .meaning()
+                                        .kind()
+                                        .isEstimate()));
+        Predicate<Scalar> fillsGap = result -> !estimates.isEmpty()
+                && (Scalars.isNull(result) || (isAmount(result.type()) && (divides || !estimates.contains(result))));
+        return of(!fillsGap.test(parts.get(position + 1)), !fillsGap.test(parts.getLast()));
+    }
+
+    private static boolean isAmount(SqlType type) {
+        return Numbers.isNumber(type) || type.is(PgType.INTERVAL);
+    }
+}
