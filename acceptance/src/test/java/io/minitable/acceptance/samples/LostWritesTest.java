@@ -31,6 +31,7 @@ class LostWritesTest {
                 TestCluster.copyTree(server.dataDir(), copies.resolve(server.name()));
             }
             cluster.restart();
+            cluster.execute("ALTER TABLE pages RENAME COLUMN title TO heading");
             cluster.execute("INSERT INTO pages VALUES (3, 'lost')", "DELETE FROM pages WHERE id = 1");
             awaitRows(cluster, SAMPLED, "2", "3");
 
@@ -50,6 +51,7 @@ class LostWritesTest {
                             .anyMatch(node ->
                                     node.fetch("/metrics").orElseThrow().contains("minitable_recent_losses 1.0")));
             assertThat(rowsSetAside(cluster.node("sample-1")))
+                    .startsWith("\"_commit_ts\",\"id\",\"heading\"")
                     .anySatisfy(row -> assertThat(row).endsWith(",\"3\",\"lost\""));
         }
     }

@@ -15,10 +15,12 @@ public final class ShardColumns {
     private final Function<String, MinitableException> onDamage;
     private final Map<Integer, Dictionary> defaults = new ConcurrentHashMap<>();
     private volatile TableSchema schema;
+    private volatile TableSchema latest;
 
     /** {@code onDamage} is told of a failed checksum, and gives the error for whoever was reading. */
     public ShardColumns(TableSchema schema, Memory memory, Function<String, MinitableException> onDamage) {
         this.schema = schema;
+        this.latest = schema;
         this.dictionaries = new Dictionaries(memory);
         this.onDamage = onDamage;
     }
@@ -27,9 +29,15 @@ public final class ShardColumns {
         return schema;
     }
 
+    /** The same columns as they were last named or dropped, for whoever reads the store without a catalog. */
+    public TableSchema latest() {
+        return latest;
+    }
+
     /** Takes the schema if it has more columns. */
     public synchronized void widen(TableSchema newer) {
         schema = newer.columns().size() > schema.columns().size() ? newer : schema;
+        latest = newer.columns().size() == schema.columns().size() ? newer : latest;
     }
 
     public Dictionaries dictionaries() {

@@ -125,7 +125,7 @@ final class Checkpoints {
                     .toList());
             StoreManifest.Builder manifest = StoreManifest.newBuilder()
                     .setFormatVersion(FORMAT_VERSION)
-                    .setSchema(Messages.of(columns.schema()))
+                    .setSchema(Messages.of(columns.latest()))
                     .addAllPlainColumns(coding.plainColumns());
             for (Dictionaries.Entry entry : coding.entries()) {
                 manifest.addDictionaries(dictionaries.save(entry));
