@@ -8,7 +8,7 @@
 counted values and the ties of top lists. The column of an extreme's results is counted before it is made, and a result row is checked after each value. The query
 then takes the usual way: the reserve, and after that DuckDB in its capped process.
 
-**What is left.** The columns that are computed for one block are each bounded at 64 MB, but not together. A query that ends one server is still sent to the next.
+**What is left.** In the case that showed it, on a busy machine, DuckDB had not finished after a minute, and the query ended with `53000`; both servers lived. The columns that are computed for one block are each bounded at 64 MB, but not together. A query that ends one server is still sent to the next.
 
 **Cost.** An addition for each string read; not timed.
 

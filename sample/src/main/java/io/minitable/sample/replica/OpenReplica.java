@@ -55,6 +55,7 @@ final class OpenReplica {
     private final KeyRangeMap<Boolean> filled = new KeyRangeMap<>();
 
     private TableSchema schema;
+    private long alteredVersion;
     private boolean abandoned;
 
     record Band(long id, HashBand hashes, Coverage coverage) {
@@ -131,6 +132,7 @@ final class OpenReplica {
     /** Whether the store already has exactly the table's columns and bands. */
     boolean matches(Catalog.Table table) {
         return schema.columns().size() == table.schema().columns().size()
+                && alteredVersion == table.descriptor().getAlteredVersion()
                 && bands.size() == table.descriptor().getBandsCount()
                 && table.descriptor().getBandsList().stream().allMatch(band -> bands.containsKey(band.getId()));
     }
@@ -156,6 +158,7 @@ final class OpenReplica {
                 })
                 .thenAccept(saved -> {
                     schema = table.schema();
+                    alteredVersion = table.descriptor().getAlteredVersion();
                     for (BandDescriptor band : abandoned ? List.<BandDescriptor>of() : wanted) {
                         bands.computeIfAbsent(
                                 band.getId(),
