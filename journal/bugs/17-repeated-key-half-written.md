@@ -2,8 +2,9 @@
 
 **Found by** review, and shown by an independent tester (a model).
 
-**How it showed.** Once another session's prepared statements had spent the gateway's shared memory, a file of 20,001 lines with one
-repeated key left 20,000 rows. The manual promises that a bad file writes nothing, and excused this in its table of limits.
+**How it showed.** Once another session's prepared statements had spent the gateway's shared memory, a file of 20,001 lines
+with one repeated key left 20,000 rows. The manual promises that a bad file writes nothing, and excused this in its table of
+limits.
 
 **Cause.** With no memory to grow its table of keys, a statement stopped remembering them, and left repeats to the tablets.
 

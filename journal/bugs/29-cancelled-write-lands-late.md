@@ -2,19 +2,24 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** A large `INSERT` was cancelled with `40003`, a `DELETE` of all rows succeeded on the same connection, and thousands of
-rows were there afterwards. With a paused leader, a read said that a timed-out row was not written, and it appeared later.
+**How it showed.** A large `INSERT` was cancelled with `40003`, a `DELETE` of all rows succeeded on the same connection, and
+thousands of rows were there afterwards. With a paused leader, a read said that a timed-out row was not written, and it
+appeared later.
 
 **Cause.** The statement stopped waiting, but the gateway's client went on sending and retrying for up to 30 s.
 
-**Fix.** A session remembers the writes that it has sent until their outcomes are known (`SentWrites`). Its next statement that reads or writes a table waits
-for them. Waiting alone is too little, since a write that the client has given up may still lie in a paused server's socket. So behind each
-such write goes a delete whose condition cannot hold. The client keeps the order of a key's writes, and tells the tablet what it gave up: once that
-delete is answered, the earlier write is applied or never will be. The client and the tablets are unchanged.
+**Fix.** A session remembers the writes that it has sent until their outcomes are known (`SentWrites`). Its next statement
+that reads or writes a table waits for them. Waiting alone is too little, since a write that the client has given up may
+still lie in a paused server's socket. So behind each such write goes a delete whose condition cannot hold. The client keeps
+the order of a key's writes, and tells the tablet what it gave up: once that delete is answered, the earlier write is applied
+or never will be. The client and the tablets are unchanged.
 
 **Cost.** While the tablet of a write in doubt is down, its connection can read and write no table, and gets `57P03`. Other
-connections, settings, DDL, `CALL` and the system tables go on working. The bookkeeping for each write is not measured.
+connections, settings, DDL, the system tables and every `CALL` but a backup go on working. `TRUNCATE` and `DROP` need not
+wait: a write names its table's generation, so it lands before the seal or never. The bookkeeping for each write is not
+measured.
 
 **What is left.** A connection that breaks takes this knowledge with it, so a new connection may still see such a write land.
 
-**Test.** `InterruptedWritesTest.nothingPassesAWriteThatTimedOut`. `WriteFaultsTest` sent several writes in doubt on one connection, and now gives each its own.
+**Test.** `InterruptedWritesTest.nothingPassesAWriteThatTimedOut`. `WriteFaultsTest` sent several writes in doubt on one
+connection, and now gives each its own.

@@ -2,16 +2,17 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** In one block `sum(size)` gave 300, and after another session's add, fill, drop and rename it gave 0, which the table never
-held. A swap of two tables, or a replaced view, changed a count too.
+**How it showed.** In one block `sum(size)` gave 300, and after another session's add, fill, drop and rename it gave 0, which
+the table never held. A swap of two tables, or a replaced view, changed a count too.
 
 **Cause.** The block pinned rows, but each statement took the newest catalog.
 
-**Fix.** `BlockDefinitions` remembers the catalog of the block's first read. A name that now means another table or view gives `40001`, and so does a table
-that has lost or renamed a column. A table that has only gained columns is read with those that it had when the block first read it.
+**Fix.** `BlockDefinitions` remembers the catalog of the block's first read. A name that now means another table or view
+gives `40001`, and so does a table that has lost or renamed a column. A table that has only gained columns is read with those
+that it had when the block first read it.
 
-**What lost.** PostgreSQL makes the DDL wait, which would let any idle reader on any gateway hold it up. Answering by the old definitions
-would need the cells of dropped columns, which the stores need not keep.
+**What lost.** PostgreSQL makes the DDL wait, which would let any idle reader on any gateway hold it up. Answering by the old
+definitions would need the cells of dropped columns, which the stores need not keep.
 
 **Cost.** Such a block has to start again, even if it does not use the column that was dropped.
 

@@ -2,8 +2,8 @@
 
 **Found by** an independent tester (a model), as a lead.
 
-**How it showed.** `INSERT … ON CONFLICT DO UPDATE … RETURNING` listed updated rows before inserted ones. PostgreSQL keeps the order of the input, and
-tools match the rows by position.
+**How it showed.** `INSERT … ON CONFLICT DO UPDATE … RETURNING` listed updated rows before inserted ones. PostgreSQL keeps
+the order of the input, and tools match the rows by position.
 
 **Cause.** Rows were returned as they were written: those that needed no read first, then updates, insertions and retries.
 

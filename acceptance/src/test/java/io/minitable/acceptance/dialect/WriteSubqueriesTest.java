@@ -60,6 +60,24 @@ class WriteSubqueriesTest {
             "s.id = (SELECT min(id) FROM scored WHERE n > 10)",
             "s.n NOT IN (SELECT n + 1 FROM scored WHERE id BETWEEN 10 AND 20)");
 
+    private static final List<String> TYPED = List.of(
+            "boolean: t",
+            "smallint: -7",
+            "bigint: 9007199254740993",
+            "real: 0.1",
+            "double precision: NaN",
+            "numeric(38, 10): 1234567890123456789012345678.0123456780",
+            "text: it''s {0}",
+            "char(4): ab",
+            "bytea: \\x00ff",
+            "uuid: 6ba7b810-9dad-11d1-80b4-00c04fd430c8",
+            "date: 0044-03-15",
+            "timestamp: 2024-02-29 23:59:59.999999",
+            "timestamptz: 2024-03-31 01:30+02",
+            "jsonb: {\"a\": [1.50, null]}",
+            "text[]: {a,NULL,\"b c\"}",
+            "numeric(30, 10)[]: {12345678901234567.89}");
+
     private static Postgres postgres;
 
     private final Random random = new Random(SEED);
@@ -116,6 +134,27 @@ class WriteSubqueriesTest {
         assertThat(cluster.query("SELECT count(DISTINCT batch), count(DISTINCT seen), bool_and(batch <> seen),"
                         + " count(DISTINCT id % 20 || picked::text) FROM drawn"))
                 .containsExactly(List.of("1", "1", "t", "20"));
+    }
+
+    @Test
+    void aResultKeepsItsValueWhateverItsType() throws SQLException {
+        List<String> differences = new ArrayList<>();
+        try (Pair pair = Pair.connect(postgres)) {
+            for (int i = 0; i < TYPED.size(); i++) {
+                String table = "typed" + i;
+                String[] typed = TYPED.get(i).split(": ", 2);
+                pair.run(
+                        "CREATE TABLE %s (id integer PRIMARY KEY, v %s)".formatted(table, typed[0]),
+                        "INSERT INTO %s VALUES (1, '%s'), (2, NULL), (3, NULL)".formatted(table, typed[1]));
+                for (String write : List.of(
+                        "UPDATE % SET v = (SELECT v FROM % WHERE id = 1) WHERE id = 2 RETURNING v, (SELECT v FROM % WHERE id = 3)",
+                        "UPDATE % SET v = v WHERE v = (SELECT v FROM % WHERE id = 2) RETURNING id, (SELECT v FROM % WHERE id = 1)::text",
+                        "DELETE FROM % WHERE v IN (SELECT v FROM % ORDER BY id LIMIT 1) RETURNING id, v")) {
+                    differences.addAll(pair.differences(write.replace("%", table)));
+                }
+            }
+        }
+        assertThat(differences).isEmpty();
     }
 
     private String write() {

@@ -42,11 +42,20 @@ class PoolerTest {
         }
     }
 
+    @Test
+    void aPersonWhoSpellsItAsPgBouncerDoesIsWarned() throws IOException {
+        try (Wire psql = new Wire(TestCluster.shared())) {
+            assertThat(psql.send(query("SET DateStyle='ISO';")).readThrough('Z')).isEqualTo("C Z");
+            psql.send(query("SET minitable.read_at = 17")).readThrough('Z');
+            assertThat(psql.send(query("SET DateStyle='ISO';")).readThrough('Z')).isEqualTo("N C S Z");
+        }
+    }
+
     private static void handOver(Wire session, String dateStyle) throws IOException {
         if (!dateStyle.equals(session.reported("DateStyle"))) {
             assertThat(session.send(query("SET DateStyle='" + dateStyle + "';SET application_name='next';"))
                             .readThrough('Z'))
-                    .startsWith("C C");
+                    .matches("(N )*C C.*");
         }
     }
 }

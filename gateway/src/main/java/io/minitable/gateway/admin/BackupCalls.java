@@ -23,6 +23,7 @@ final class BackupCalls {
     private BackupCalls() {}
 
     static Result backUp(StatementContext context, String location) {
+        context.awaitEarlierWrites();
         context.markUnrepeatable();
         Backups.Summary summary =
                 context.services().backups().backUp(location, context.cancellation(), promptNotices(context));

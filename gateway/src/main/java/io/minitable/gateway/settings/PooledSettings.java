@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import io.minitable.sql.syntax.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Makes Minitable's settings follow their client through PgBouncer, which in transaction mode hands one session to many
@@ -42,9 +43,10 @@ public final class PooledSettings {
 
     /**
      * If the query string is PgBouncer's for a new client, takes on that client's settings. Returns the statements left to run.
-     * Only its spelling tells it from a client's own {@code SET DateStyle}, which must leave them alone.
+     * Only its spelling tells it from a client's own {@code SET DateStyle}, which must leave them alone. A person may spell it
+     * the same, so a change is warned of. PgBouncer passes on no answer to its own statements.
      */
-    public static List<Statement> handOver(String sql, List<Statement> statements, SessionSettings settings) {
+    public static List<Statement> handOver(String sql, List<Statement> statements, SessionSettings settings, Consumer<String> warn) {
         if (!sql.endsWith("';")
                 || !sql.contains("SET " + CARRIER + "='")
                 || !statements.stream().allMatch(Statement.SetSetting.class::isInstance)) {
@@ -54,19 +56,25 @@ public final class PooledSettings {
                 .map(statement -> statement instanceof Statement.SetSetting(String name, String value, boolean local)
                                 && name.equalsIgnoreCase(CARRIER)
                                 && value != null
-                        ? new Statement.SetSetting(name, unpack(value, settings), local)
+                        ? new Statement.SetSetting(name, unpack(value, settings, warn), local)
                         : statement)
                 .toList();
     }
 
-    private static String unpack(String report, SessionSettings settings) {
+    private static String unpack(String report, SessionSettings settings, Consumer<String> warn) {
         List<String> parts = Splitter.on(SEPARATOR).splitToList(report);
         if (parts.size() != 1 && parts.size() != 1 + CARRIED.size()) {
             return report;
         }
         for (int i = 0; i < CARRIED.size(); i++) {
             boolean isSet = parts.size() > 1 && !parts.get(i + 1).isEmpty();
-            settings.set(CARRIED.get(i), isSet ? parts.get(i + 1) : null, false);
+            String name = CARRIED.get(i);
+            String before = settings.get(name);
+            settings.set(name, isSet ? parts.get(i + 1) : null, false);
+            if (!settings.get(name).equals(before)) {
+                warn.accept(name + " is now \"" + settings.get(name) + "\": this spelling of SET DateStyle is how PgBouncer"
+                        + " hands a session to another client; write SET DateStyle TO to keep the settings");
+            }
         }
         return parts.getFirst();
     }
