@@ -102,7 +102,9 @@ class InterruptedWritesTest {
                 // These would give 40003 if they were sent.
                 sql.refuses("57014", "INSERT INTO later VALUES (1)");
                 Sql.fails("57014", () -> Sql.update(later, 2));
-                sql.refuses("57014", "CALL minitable.backup('" + cluster.local().dir().resolve("backup") + "')");
+                sql.refuses(
+                        "57014",
+                        "CALL minitable.backup('" + cluster.local().dir().resolve("backup") + "')");
                 sql.run("RESET statement_timeout");
                 assertThat(sql.rows("SELECT count(*) FROM pg_tables WHERE tablename = 'late'"))
                         .isEqualTo("1");

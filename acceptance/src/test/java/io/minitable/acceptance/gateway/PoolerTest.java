@@ -45,9 +45,11 @@ class PoolerTest {
     @Test
     void aPersonWhoSpellsItAsPgBouncerDoesIsWarned() throws IOException {
         try (Wire psql = new Wire(TestCluster.shared())) {
-            assertThat(psql.send(query("SET DateStyle='ISO';")).readThrough('Z')).isEqualTo("C Z");
+            assertThat(psql.send(query("SET DateStyle='ISO';")).readThrough('Z'))
+                    .isEqualTo("C Z");
             psql.send(query("SET minitable.read_at = 17")).readThrough('Z');
-            assertThat(psql.send(query("SET DateStyle='ISO';")).readThrough('Z')).isEqualTo("N C S Z");
+            assertThat(psql.send(query("SET DateStyle='ISO';")).readThrough('Z'))
+                    .isEqualTo("N C S Z");
         }
     }
 

@@ -70,7 +70,8 @@ final class Conversation {
     }
 
     private void runAll(String sql) {
-        List<Statement> statements = PooledSettings.handOver(sql, Parser.parse(sql), session.settings(), message -> output.warning(new SqlState("01000"), message));
+        List<Statement> statements = PooledSettings.handOver(
+                sql, Parser.parse(sql), session.settings(), message -> output.warning(new SqlState("01000"), message));
         dispatcher.begin(StatementText.shown(sql, statements));
         if (statements.isEmpty()) {
             output.signal(Output.Signal.EMPTY_QUERY);

@@ -46,7 +46,8 @@ public final class PooledSettings {
      * Only its spelling tells it from a client's own {@code SET DateStyle}, which must leave them alone. A person may spell it
      * the same, so a change is warned of. PgBouncer passes on no answer to its own statements.
      */
-    public static List<Statement> handOver(String sql, List<Statement> statements, SessionSettings settings, Consumer<String> warn) {
+    public static List<Statement> handOver(
+            String sql, List<Statement> statements, SessionSettings settings, Consumer<String> warn) {
         if (!sql.endsWith("';")
                 || !sql.contains("SET " + CARRIER + "='")
                 || !statements.stream().allMatch(Statement.SetSetting.class::isInstance)) {
@@ -72,8 +73,9 @@ public final class PooledSettings {
             String before = settings.get(name);
             settings.set(name, isSet ? parts.get(i + 1) : null, false);
             if (!settings.get(name).equals(before)) {
-                warn.accept(name + " is now \"" + settings.get(name) + "\": this spelling of SET DateStyle is how PgBouncer"
-                        + " hands a session to another client; write SET DateStyle TO to keep the settings");
+                warn.accept(
+                        name + " is now \"" + settings.get(name) + "\": this spelling of SET DateStyle is how PgBouncer"
+                                + " hands a session to another client; write SET DateStyle TO to keep the settings");
             }
         }
         return parts.getFirst();
