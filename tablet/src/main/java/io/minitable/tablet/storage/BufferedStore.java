@@ -36,7 +36,10 @@ public final class BufferedStore implements Store {
     private volatile long passedRunNumber;
     private boolean acceptedWrites = true;
 
-    /** Edits that are closed to additions, and the snapshot or file that is due right after them. */
+    /** The spans of the files that wait in line, oldest first. */
+private final Deque<Span> awaitedFiles = new ArrayDeque<>();
+
+/** Edits that are closed to additions, and the snapshot or file that is due right after them. */
     private record Run(
             long number, EditBuffer edits, @Nullable Runnable sequel) {}
 
@@ -107,7 +110,8 @@ public final class BufferedStore implements Store {
             @Override
             public void ingest() {
                 held.forget(span);
-                passOnInBackground(endRun(file::ingest));
+                awaitFile(span);
+passOnInBackground(endRun(() -> { file.ingest(); forgetOldestFile(); }));
             }
 
             @Override
@@ -117,7 +121,16 @@ public final class BufferedStore implements Store {
         };
     }
 
-    /** Writers that heed this never have to help. */
+    private synchronized void awaitFile(Span span) { awaitedFiles.addLast(span); }
+
+private synchronized void forgetOldestFile() { awaitedFiles.removeFirst(); }
+
+/** Whether a file that waits in line may bring this row, which no batch will then announce. */
+synchronized boolean awaitsFile(byte[] key) {
+return !awaitedFiles.isEmpty() && awaitedFiles.stream().anyMatch(span -> span.contains(Space.ROWS, key));
+}
+
+/** Writers that heed this never have to help. */
     public StoreHealth.Backlog backlog() {
         long runs = Math.ceilDiv(waitingBytes(), runBytes);
         if (runs > MAX_WAITING_RUNS) {
@@ -286,6 +299,7 @@ public final class BufferedStore implements Store {
     private synchronized void forget() {
         gathering = new EditBuffer();
         waiting.clear();
+awaitedFiles.clear();
         waitingBytes = 0;
         passedRunNumber = lastRunNumber;
     }
