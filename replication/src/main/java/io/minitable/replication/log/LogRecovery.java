@@ -28,7 +28,8 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
         List<Integer> numbers = segments.numbers();
         int first = numbers.isEmpty() ? 1 : numbers.getFirst();
         int last = numbers.isEmpty() ? 1 : numbers.getLast();
-        int endOffset = Segments.HEADER_BYTES;
+        int lastWriteOffset = 0;
+int endOffset = Segments.HEADER_BYTES;
         boolean newDamage = false;
         int expected = first;
         for (int segment : numbers) {
@@ -39,7 +40,8 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
             }
             expected = segment + 1;
             SegmentScan scan = segments.scan(segment, segment == last, replays);
-            endOffset = scan.endOffset();
+            lastWriteOffset = scan.lastWriteOffset();
+endOffset = scan.endOffset();
             if (scan.damagedOffset().isPresent()
                     && segments.copyAside(segment, scan.damagedOffset().getAsInt())) {
                 LOGGER.error("segment {} of the {} log is damaged; a copy of it is kept aside", segment, name);
@@ -52,7 +54,7 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
                 .register(environment.meters())
                 .increment(newDamage ? 1 : 0);
         segments.deleteSpares();
-        segments.keep(last, endOffset);
+        segments.keep(last, lastWriteOffset, endOffset);
         long endPosition = Segments.position(last, endOffset);
         shared.resume(
                 first,

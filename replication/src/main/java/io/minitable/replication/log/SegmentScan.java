@@ -24,7 +24,8 @@ final class SegmentScan {
     private final List<Runnable> unproven = new ArrayList<>();
 
     private int endOffset = Segments.HEADER_BYTES;
-    private OptionalInt damagedOffset = OptionalInt.empty();
+    private int lastWriteOffset;
+private OptionalInt damagedOffset = OptionalInt.empty();
 
     interface Visitor {
         void visit(GroupLogRecord record, long position, int sizeBytes);
@@ -47,7 +48,10 @@ final class SegmentScan {
         return endOffset;
     }
 
-    /** Where the last damage begins. */
+    /** Where the last write began, with the header if it was the first. */
+int lastWriteOffset() { return lastWriteOffset; }
+
+/** Where the last damage begins. */
     OptionalInt damagedOffset() {
         return damagedOffset;
     }
@@ -75,6 +79,7 @@ final class SegmentScan {
                             .isPresent()) {
                 accept();
                 endOffset = (int) end;
+if (start > Segments.HEADER_BYTES && record.filter(GroupLogRecord::getBeginsWrite).isPresent()) { lastWriteOffset = start; }
             }
             offset = record.isPresent() ? (int) end : nextGoodOffset(offset);
             if (offset < 0) {

@@ -132,12 +132,16 @@ final class Segments {
         return disk.read(name(segment), 0, Math.toIntExact(disk.size(name(segment))));
     }
 
-    /** Drops all after a segment's whole records, and syncs those: a killed process may have left them in the cache. */
-    void keep(int segment, int endOffset) {
+    /**
+ * Drops all after a segment's whole records, and makes the last write again. A killed process may have left that in the cache.
+ * So may a sync that failed, and no later one would then write it.
+ */
+void keep(int segment, int lastWriteOffset, int endOffset) {
         if (endOffset == HEADER_BYTES) {
             delete(segment);
         } else {
             disk.truncate(name(segment), endOffset);
+disk.write(name(segment), lastWriteOffset, disk.read(name(segment), lastWriteOffset, endOffset - lastWriteOffset));
             disk.sync(name(segment));
         }
     }
