@@ -157,7 +157,28 @@ class OneDeadOneRestartedTest {
         assertThat(groups.write(CHILD, 1)).isGreaterThan(index);
     }
 
-    private void assertBlocked() {
+    @Test
+void aChildThatJoinedWithoutOneFounderCanRestartWithoutItLater() {
+third.stopCleanly();
+world.await(groups.awaitLeader(GROUP).group(GROUP).propose(ByteString.copyFromUtf8("split " + CHILD)));
+groups.write(CHILD, 1);
+second.process.pause();
+third.start();
+groups.await("the child to join", () -> third.count("joined_as_new") == 1);
+second.process.resume();
+world.runFor(Duration.ofSeconds(10));
+long index = groups.write(CHILD, 1);
+
+second.crash();
+world.runFor(A_WHILE);
+third.stopCleanly();
+third.start();
+world.runFor(A_WHILE);
+
+assertThat(groups.write(CHILD, 1)).isGreaterThan(index);
+}
+
+private void assertBlocked() {
         world.runFor(Duration.ofSeconds(30));
         assertThat(groups.leader(GROUP)).isEmpty();
     }

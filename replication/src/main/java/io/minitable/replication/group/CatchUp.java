@@ -59,8 +59,7 @@ final class CatchUp<R> {
     private long nextInquiryTick;
     private long ledTick;
 
-    /** When it first told the others its incarnation. */
-    private OptionalLong announcedTick = OptionalLong.empty();
+    
 
     /** When another node last showed that it has the group. */
     private long signOfLifeTick;
@@ -249,9 +248,7 @@ final class CatchUp<R> {
         }
         // A blank replica cannot join yet, and its parent's split may still make this incarnation the first.
         boolean announces = !replica.hasJoined() && !log.isBlank();
-        if (announces && announcedTick.isEmpty()) {
-            announcedTick = OptionalLong.of(ticker.now());
-        }
+        
         GroupMessage inquiry = GroupMessage.newBuilder()
                 .setGroupId(log.groupId())
                 .setInquiry(GroupMessage.Inquiry.newBuilder()
@@ -302,16 +299,11 @@ final class CatchUp<R> {
         return !log.isBlank()
                 && waitingFor().isEmpty()
                 && !(log.damage().exists() && replica.isAlone())
-                && !awaitsLastReports()
+                
                 && log.effectiveMembers().getIndex() >= newestMembers.getIndex();
     }
 
-    /** A member that has stored a number which never joined cannot vouch for the next start, so that is worth a moment. */
-    private boolean awaitsLastReports() {
-        return announcedTick.isPresent()
-                && ticker.since(announcedTick.getAsLong()) < FRESH_TICKS
-                && replica.incarnation().wouldGiveUpItsNumber();
-    }
+    
 
     private Stream<Peer> fresh() {
         return peers.values().stream().filter(peer -> ticker.since(peer.tick()) < FRESH_TICKS);

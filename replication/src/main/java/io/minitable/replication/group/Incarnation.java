@@ -78,10 +78,7 @@ final class Incarnation {
         rejoin = new Rejoin(nonce(), Rejoin.FIRST, rejoin.past(), Map.of());
     }
 
-    /** Whether it would join as the first now, but under its present number once it has heard every member. */
-    boolean wouldGiveUpItsNumber() {
-        return number() != Rejoin.FIRST && origin() == Rejoin.Origin.NEW_GROUP && rejoin.leavesOut(view());
-    }
+    
 
     /** Adds a way to learn that the node has never had a replica of the group before. */
     void countAsFirstIf(BooleanSupplier evidence) {
@@ -127,7 +124,6 @@ final class Incarnation {
                         })
                 .filter(_ -> rejoin.leavesOut(view));
         if (reason.equals(Optional.of(Event.JOINED_AS_NEW))) {
-            numberAsFirst();
             newAfterIndex = 0;
         } else {
             boolean hasAllOfItsPast = reason.equals(Optional.of(Event.JOINED_AS_VOUCHED_FOR))

@@ -1,5 +1,6 @@
 package io.minitable.replication.group;
 
+import io.minitable.replication.rejoin.Rejoin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -102,7 +103,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
     public ReplicaStatus status() {
         boolean caughtUp = leaderId() != 0
                 && applier.hasState()
-                && !surroundings.sharedLog().hasNoRoom()
+                && !surroundings.sharedLog().hasNoRoom() && surroundings.sharedLog().hungFor().isZero()
                 && catchUp.leaderCommitIndex() - appliedIndex() <= surroundings.maxPending();
         return new ReplicaStatus(
                 log.term(),
@@ -425,7 +426,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
         checkState(applier.machine() == null, "group %s already has a machine", id());
         boolean untouched = isUntouched();
         restore(machine);
-        if (untouched && incarnation.isFirst()) {
+        if (untouched && incarnation.isFirst() && incarnation.number() == Rejoin.FIRST) {
             var _ = join(eager);
         }
         onProgress();
