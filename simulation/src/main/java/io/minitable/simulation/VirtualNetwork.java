@@ -25,10 +25,12 @@ public final class VirtualNetwork {
     private final Map<String, VirtualProcess> processes = new HashMap<>();
     private final Set<Link> cutLinks = new HashSet<>();
     private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
-    private final Queue<Held> held = new ArrayDeque<>();
+    private final Map<Connection, Long> busyUntilNanos = new HashMap<>();
+private final Queue<Held> held = new ArrayDeque<>();
     private final Map<String, List<Runnable>> remembered = new TreeMap<>();
     private int rememberedForEachMethod;
-    private boolean repeated;
+    private long bytesPerSecond = Long.MAX_VALUE;
+private boolean repeated;
     private boolean relays;
     private Conditions conditions = Conditions.HEALTHY;
     private Predicate<Packet> holdRule = _ -> false;
@@ -36,7 +38,9 @@ public final class VirtualNetwork {
 
     private record Link(String from, String to) {}
 
-    private record Held(Packet packet, Runnable transmission) {}
+    private record Connection(Link link, boolean bulk) {}
+
+private record Held(Packet packet, Runnable transmission) {}
 
     /** A request, an answer or a one-way message, on its way. */
     public record Packet(String from, String to, Method<?, ?> method, MessageLite message, boolean isAnswer) {}
@@ -60,7 +64,10 @@ public final class VirtualNetwork {
         this.conditions = conditions;
     }
 
-    /** Processes that start from now on route round cut links, as real ones do. Otherwise a cut stands for one with no way round. */
+    /** Limits each connection. As in a real process, bulk calls have one of their own. */
+public void setBytesPerSecond(long limit) { bytesPerSecond = limit; }
+
+/** Processes that start from now on route round cut links, as real ones do. Otherwise a cut stands for one with no way round. */
     public void allowRelays() {
         relays = true;
     }
@@ -172,9 +179,14 @@ public final class VirtualNetwork {
     }
 
     /** Runs the arrival once, twice or never. */
-    void carry(Packet packet, Runnable arrival) {
-        observer.accept(packet);
-        Link link = new Link(packet.from, packet.to);
+    void carry(Packet packet, Runnable arrival) { observer.accept(packet); Link link = new Link(packet.from, packet.to);
+if (bytesPerSecond == Long.MAX_VALUE) { carry(packet, link, arrival); return; }
+long sendingNanos = packet.message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
+long sentNanos = busyUntilNanos.merge(new Connection(link, packet.method.lane() == Method.Lane.BULK), world.nowNanos() + sendingNanos, (busy, alone) -> Math.max(busy + sendingNanos, alone));
+world.schedule(sentNanos - world.nowNanos(), () -> carry(packet, link, arrival));
+}
+
+private void carry(Packet packet, Link link, Runnable arrival) {
         if (rememberedForEachMethod > 0 && !packet.isAnswer) {
             remember(packet.method.name(), () -> transmit(link, arrival));
         }

@@ -158,7 +158,7 @@ public final class TabletRole implements Role {
     }
 
     private void checkHealth() {
-        healthy = !stopping && host.laggingGroupIds().allMatch(this::isOutOfService);
+        healthy = !stopping && host.hungFor().isZero() && host.laggingGroupIds().allMatch(this::isOutOfService);
         warmUp.note(healthy);
     }
 

@@ -38,7 +38,8 @@ public final class Contacts {
         generation = random.nextLong();
         firstRound = random.nextLong() >>> 2;
         round = firstRound;
-    }
+// An echo of the earlier run may be above the new rounds.
+sessions.values().forEach(session -> session.echo = 0); }
 
     /** The beat for a peer, as yet without the floors. */
     public GroupBeat.Builder beat(long peerId) {
@@ -68,13 +69,20 @@ public final class Contacts {
         session.heardTick = ticker.now();
         session.syncedFloor = Math.max(session.syncedFloor, beat.getSyncedFloor());
         session.diskFull = beat.getDiskFull();
+session.diskSlow = beat.getDiskSlow();
         if (beat.getEcho() > firstRound && beat.getEcho() <= round) {
             session.echo = Math.max(session.echo, beat.getEcho());
         }
         return session;
     }
 
-    /** The session of a beat that is out of order, and from which nothing is learned. */
+    /** Notes that a peer lives, and that its beats are on their way. */
+public void notePulse(long peerId) {
+Session session = sessions.get(peerId);
+if (session != null) { changed |= !isLive(session); session.heardTick = ticker.now(); }
+}
+
+/** The session of a beat that is out of order, and from which nothing is learned. */
     public Session overhear(NodeRef sender, GroupBeat beat) {
         Session session = sessions.get(sender.getId());
         if (session == null || session.generation != beat.getGeneration()) {
@@ -125,7 +133,13 @@ public final class Contacts {
         return !session.ended && ticker.since(session.heardTick) < DOUBT_TICKS;
     }
 
-    /** Whether the peer is heard from, in whatever generation. */
+    /** Whether the peer is heard from, and says that its answers wait for its disk. */
+boolean isSlow(long peerId) {
+Session session = sessions.get(peerId);
+return session != null && isLive(session) && session.diskSlow;
+}
+
+/** Whether the peer is heard from, in whatever generation. */
     boolean isHeard(long peerId) {
         Session session = sessions.get(peerId);
         return session != null && isLive(session);

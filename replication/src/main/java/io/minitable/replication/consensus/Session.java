@@ -15,6 +15,7 @@ public final class Session {
     long syncedFloor;
 
     boolean diskFull;
+boolean diskSlow;
 
     /** The peer has gone on to another generation, so no more beats are expected. */
     boolean ended;

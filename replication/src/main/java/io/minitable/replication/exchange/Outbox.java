@@ -1,5 +1,6 @@
 package io.minitable.replication.exchange;
 
+import io.minitable.protocol.GroupPulse;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.GroupBeat;
@@ -30,6 +31,7 @@ public final class Outbox {
     private final Contacts contacts;
     private final SharedLog log;
     private final Rounds rounds;
+private final Pulses pulses;
     private final Map<Long, NodeRef> lastHeard = new HashMap<>();
     private final Map<String, Long> occupants = new HashMap<>();
     private final Set<Long> fenced = new HashSet<>();
@@ -45,12 +47,13 @@ public final class Outbox {
         void speak();
     }
 
-    public Outbox(Environment environment, Method<GroupBatch, Empty> method, Contacts contacts, SharedLog log) {
+    public Outbox(Environment environment, Method<GroupBatch, Empty> method, Method<GroupPulse, Empty> pulse, Contacts contacts, SharedLog log) {
         this.environment = environment;
         this.method = method;
         this.contacts = contacts;
         this.log = log;
         this.rounds = new Rounds(environment.random().nextLong());
+this.pulses = new Pulses(environment, pulse, rounds);
     }
 
     public Rounds rounds() {
@@ -104,6 +107,7 @@ public final class Outbox {
             }
             batch.sentLately = false;
         }
+if (log.hungFor().isZero()) { pulses.send(); }
     }
 
     public NodeRef current(NodeRef node) {
@@ -191,7 +195,8 @@ public final class Outbox {
                 .setFloor(log.floor())
                 .setSyncedFloor(fenced.contains(targetId) ? 0 : log.syncedFloor())
                 .setDiskFull(log.isDiskFull())
-                .setAsks(batch.asks);
+                .setDiskSlow(log.isSlow())
+.setAsks(batch.asks);
         GroupBatch.Builder message = GroupBatch.newBuilder()
                 .setSender(environment.self())
                 .setReceiverId(targetId)
@@ -203,7 +208,11 @@ public final class Outbox {
         batch.asks = false;
         batch.sentLately = true;
         rounds.stamp(message);
-        environment.rpc().send(address, method, message.build());
+        // Beats say that the node takes part. One whose disk hangs cannot, and its peers go on only without one that is silent.
+if (log.hungFor().isZero()) {
+environment.rpc().send(address, method, message.build());
+pulses.noteSent(targetId, address, message.getRaft().size());
+}
     }
 
     private static final class Batch {

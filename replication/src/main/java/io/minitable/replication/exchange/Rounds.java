@@ -42,7 +42,10 @@ public final class Rounds {
         run = newRun;
     }
 
-    void stamp(GroupBatch.Builder batch) {
+    /** The present round with a peer. */
+long with(long peerId) { return peer(peerId).round; }
+
+void stamp(GroupBatch.Builder batch) {
         Peer peer = peer(batch.getReceiverId());
         batch.setStamp(GroupBatch.Stamp.newBuilder().setRun(run).setRound(peer.round));
         Map.Entry<Long, Long> latest = peer.seen.lastEntry();

@@ -92,7 +92,7 @@ public final class Host<R> implements ReplicationHost<R> {
                 recovery.shared(),
                 ticker,
                 contacts,
-                new Outbox(environment, methods.batch(), contacts, recovery.shared()),
+                new Outbox(environment, methods.batch(), methods.pulse(), contacts, recovery.shared()),
                 new Retention(ticker),
                 Math.max(8, environment.settings().count("replication.max_pending_entries", 1024)));
         this.store = store;
@@ -129,6 +129,7 @@ public final class Host<R> implements ReplicationHost<R> {
         host.restoreReplicas(name);
         Arbiter.start(environment, name, disk);
         environment.rpc().receive(host.methods.batch(), host::receive);
+environment.rpc().receive(host.methods.pulse(), pulse -> host.peers.notePulse(pulse.getSenderId()));
         environment.rpc().serve(host.methods.fetchEntries(), host.sources::fetchEntries);
         environment.rpc().serve(host.methods.snapshot(), host.sources::snapshot);
         return host;
@@ -275,6 +276,9 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+public Duration hungFor() { return surroundings.sharedLog().hungFor(); }
+
+@Override
     public LongStream laggingGroupIds() {
         return ticks.lagging().mapToLong(Replica::id);
     }

@@ -130,7 +130,7 @@ final class LeaderDuties<R> {
         if (!applier.hasState() || onlyThisIsFull) {
             voters.forEach(this::transferTo);
         } else if (surroundings.sharedLog().isStalled() && log.syncedIndex() < log.lastIndex()) {
-            voters.stream().filter(leader::hasSyncedAll).forEach(this::transferTo);
+            voters.stream().filter(leader::hasSyncedAllQuickly).forEach(this::transferTo);
         } else if (reconfiguration != null) {
             reconfiguration.tick();
         }

@@ -105,7 +105,12 @@ final class Peers {
                 : Optional.empty();
     }
 
-    void membersChanged() {
+    void notePulse(long senderId) {
+heardTicks.replace(senderId, ticker.now());
+if (!isFenced(senderId)) { surroundings.contacts().notePulse(senderId); }
+}
+
+void membersChanged() {
         membersAreStale = true;
     }
 
