@@ -87,8 +87,8 @@ public interface ReplicationHost<R> {
     /** The mean time of the log's syncs since the last call, with any that is under way. */
     Duration takeSyncTime();
 
-/** For how long a write of the log has hung, or zero. Meanwhile the node is silent to its peers. */
-Duration hungFor();
+    /** For how long a write of the log has hung, or zero. Meanwhile the node is silent to its peers. */
+    Duration hungFor();
 
     /** The replicas that are not {@link ReplicaStatus#caughtUp}. */
     LongStream laggingGroupIds();

@@ -44,7 +44,8 @@ class IncarnationsTest {
     void noOldCopyIsTrustedAfterALifeThatLearnedLateThatItWasTheFirst() {
         forgetful.host.expectNewGroupsFrom(Long.MAX_VALUE);
         network.cut(forgetful.self.getAddress(), third.self.getAddress());
-groups.found(GROUP, 3); forgetful.host.expectNewGroupsFrom(GROUP);
+        groups.found(GROUP, 3);
+        forgetful.host.expectNewGroupsFrom(GROUP);
         groups.await("it to join", () -> forgetful.count("joined_as_new") == 1);
         network.heal();
         assertThatACopyIsNotTrustedAfterAnotherLife(GROUP, first, third);

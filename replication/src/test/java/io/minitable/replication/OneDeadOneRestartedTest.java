@@ -158,27 +158,27 @@ class OneDeadOneRestartedTest {
     }
 
     @Test
-void aChildThatJoinedWithoutOneFounderCanRestartWithoutItLater() {
-third.stopCleanly();
-world.await(groups.awaitLeader(GROUP).group(GROUP).propose(ByteString.copyFromUtf8("split " + CHILD)));
-groups.write(CHILD, 1);
-second.process.pause();
-third.start();
-groups.await("the child to join", () -> third.count("joined_as_new") == 1);
-second.process.resume();
-world.runFor(Duration.ofSeconds(10));
-long index = groups.write(CHILD, 1);
+    void aChildThatJoinedWithoutOneFounderCanRestartWithoutItLater() {
+        third.stopCleanly();
+        world.await(groups.awaitLeader(GROUP).group(GROUP).propose(ByteString.copyFromUtf8("split " + CHILD)));
+        groups.write(CHILD, 1);
+        second.process.pause();
+        third.start();
+        groups.await("the child to join", () -> third.count("joined_as_new") == 1);
+        second.process.resume();
+        world.runFor(Duration.ofSeconds(10));
+        long index = groups.write(CHILD, 1);
 
-second.crash();
-world.runFor(A_WHILE);
-third.stopCleanly();
-third.start();
-world.runFor(A_WHILE);
+        second.crash();
+        world.runFor(A_WHILE);
+        third.stopCleanly();
+        third.start();
+        world.runFor(A_WHILE);
 
-assertThat(groups.write(CHILD, 1)).isGreaterThan(index);
-}
+        assertThat(groups.write(CHILD, 1)).isGreaterThan(index);
+    }
 
-private void assertBlocked() {
+    private void assertBlocked() {
         world.runFor(Duration.ofSeconds(30));
         assertThat(groups.leader(GROUP)).isEmpty();
     }

@@ -1,12 +1,12 @@
 package io.minitable.replication;
 
-import org.junit.jupiter.api.BeforeEach;
 import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.minitable.simulation.World;
 import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +32,6 @@ class SlowAndHungTest {
 
         world.await(leader.group(GROUP).propose(ByteString.copyFromUtf8("split 2")));
         assertThat(groups.write(2, 3)).isPositive();
-        
 
         leader.crash();
         assertThat(groups.write(GROUP, 3)).isPositive();
@@ -60,7 +59,9 @@ class SlowAndHungTest {
         world.runFor(Duration.ofSeconds(2));
         follower.process.resume();
 
-        groups.await("another leader", () -> groups.leader(GROUP).filter(node -> !node.equals(leader)).isPresent());
+        groups.await(
+                "another leader",
+                () -> groups.leader(GROUP).filter(node -> !node.equals(leader)).isPresent());
 
         assertThat(groups.write(GROUP, 1)).isPositive();
     }

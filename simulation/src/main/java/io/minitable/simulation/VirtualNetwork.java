@@ -26,11 +26,11 @@ public final class VirtualNetwork {
     private final Set<Link> cutLinks = new HashSet<>();
     private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
     private final Map<Connection, Long> busyUntilNanos = new HashMap<>();
-private final Queue<Held> held = new ArrayDeque<>();
+    private final Queue<Held> held = new ArrayDeque<>();
     private final Map<String, List<Runnable>> remembered = new TreeMap<>();
     private int rememberedForEachMethod;
     private long bytesPerSecond = Long.MAX_VALUE;
-private boolean repeated;
+    private boolean repeated;
     private boolean relays;
     private Conditions conditions = Conditions.HEALTHY;
     private Predicate<Packet> holdRule = _ -> false;
@@ -40,7 +40,7 @@ private boolean repeated;
 
     private record Connection(Link link, boolean bulk) {}
 
-private record Held(Packet packet, Runnable transmission) {}
+    private record Held(Packet packet, Runnable transmission) {}
 
     /** A request, an answer or a one-way message, on its way. */
     public record Packet(String from, String to, Method<?, ?> method, MessageLite message, boolean isAnswer) {}
@@ -65,9 +65,11 @@ private record Held(Packet packet, Runnable transmission) {}
     }
 
     /** Limits each connection. As in a real process, bulk calls have one of their own. */
-public void setBytesPerSecond(long limit) { bytesPerSecond = limit; }
+    public void setBytesPerSecond(long limit) {
+        bytesPerSecond = limit;
+    }
 
-/** Processes that start from now on route round cut links, as real ones do. Otherwise a cut stands for one with no way round. */
+    /** Processes that start from now on route round cut links, as real ones do. Otherwise a cut stands for one with no way round. */
     public void allowRelays() {
         relays = true;
     }
@@ -179,14 +181,22 @@ public void setBytesPerSecond(long limit) { bytesPerSecond = limit; }
     }
 
     /** Runs the arrival once, twice or never. */
-    void carry(Packet packet, Runnable arrival) { observer.accept(packet); Link link = new Link(packet.from, packet.to);
-if (bytesPerSecond == Long.MAX_VALUE) { carry(packet, link, arrival); return; }
-long sendingNanos = packet.message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
-long sentNanos = busyUntilNanos.merge(new Connection(link, packet.method.lane() == Method.Lane.BULK), world.nowNanos() + sendingNanos, (busy, alone) -> Math.max(busy + sendingNanos, alone));
-world.schedule(sentNanos - world.nowNanos(), () -> carry(packet, link, arrival));
-}
+    void carry(Packet packet, Runnable arrival) {
+        observer.accept(packet);
+        Link link = new Link(packet.from, packet.to);
+        if (bytesPerSecond == Long.MAX_VALUE) {
+            carry(packet, link, arrival);
+            return;
+        }
+        long sendingNanos = packet.message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
+        long sentNanos = busyUntilNanos.merge(
+                new Connection(link, packet.method.lane() == Method.Lane.BULK),
+                world.nowNanos() + sendingNanos,
+                (busy, alone) -> Math.max(busy + sendingNanos, alone));
+        world.schedule(sentNanos - world.nowNanos(), () -> carry(packet, link, arrival));
+    }
 
-private void carry(Packet packet, Link link, Runnable arrival) {
+    private void carry(Packet packet, Link link, Runnable arrival) {
         if (rememberedForEachMethod > 0 && !packet.isAnswer) {
             remember(packet.method.name(), () -> transmit(link, arrival));
         }

@@ -83,7 +83,11 @@ final class Analyst {
                             .isPresent()) {
                         long watermark = reading.watermark(tableId);
                         history.add(new WatermarkRead(
-                                tableId, history.since(invokedNanos), watermark, reading.maxAgeMicros(watermark), reading.catalog().state().getForcedAt()));
+                                tableId,
+                                history.since(invokedNanos),
+                                watermark,
+                                reading.maxAgeMicros(watermark),
+                                reading.catalog().state().getForcedAt()));
                     }
                     return reading;
                 });

@@ -9,7 +9,9 @@ import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
 import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.HistoryReport;
@@ -279,7 +281,8 @@ class LostHistoryTest {
         scene.runSeconds(4);
 
         assertThat(scene.status().getWatermark().getWatermark()).isLessThan(ahead);
-        assertThatThrownBy(scene::watermark).hasMessageContaining("may have forgotten");
+        assertThatThrownBy(scene::watermark)
+                .matches(failure -> MinitableException.from(failure).is(SqlState.UNAVAILABLE));
     }
 
     @Test

@@ -38,8 +38,9 @@ public final class Contacts {
         generation = random.nextLong();
         firstRound = random.nextLong() >>> 2;
         round = firstRound;
-// An echo of the earlier run may be above the new rounds.
-sessions.values().forEach(session -> session.echo = 0); }
+        // An echo of the earlier run may be above the new rounds.
+        sessions.values().forEach(session -> session.echo = 0);
+    }
 
     /** The beat for a peer, as yet without the floors. */
     public GroupBeat.Builder beat(long peerId) {
@@ -69,7 +70,7 @@ sessions.values().forEach(session -> session.echo = 0); }
         session.heardTick = ticker.now();
         session.syncedFloor = Math.max(session.syncedFloor, beat.getSyncedFloor());
         session.diskFull = beat.getDiskFull();
-session.diskSlow = beat.getDiskSlow();
+        session.diskSlow = beat.getDiskSlow();
         if (beat.getEcho() > firstRound && beat.getEcho() <= round) {
             session.echo = Math.max(session.echo, beat.getEcho());
         }
@@ -77,12 +78,15 @@ session.diskSlow = beat.getDiskSlow();
     }
 
     /** Notes that a peer lives, and that its beats are on their way. */
-public void notePulse(long peerId) {
-Session session = sessions.get(peerId);
-if (session != null) { changed |= !isLive(session); session.heardTick = ticker.now(); }
-}
+    public void notePulse(long peerId) {
+        Session session = sessions.get(peerId);
+        if (session != null) {
+            changed |= !isLive(session);
+            session.heardTick = ticker.now();
+        }
+    }
 
-/** The session of a beat that is out of order, and from which nothing is learned. */
+    /** The session of a beat that is out of order, and from which nothing is learned. */
     public Session overhear(NodeRef sender, GroupBeat beat) {
         Session session = sessions.get(sender.getId());
         if (session == null || session.generation != beat.getGeneration()) {
@@ -134,12 +138,12 @@ if (session != null) { changed |= !isLive(session); session.heardTick = ticker.n
     }
 
     /** Whether the peer is heard from, and says that its answers wait for its disk. */
-boolean isSlow(long peerId) {
-Session session = sessions.get(peerId);
-return session != null && isLive(session) && session.diskSlow;
-}
+    boolean isSlow(long peerId) {
+        Session session = sessions.get(peerId);
+        return session != null && isLive(session) && session.diskSlow;
+    }
 
-/** Whether the peer is heard from, in whatever generation. */
+    /** Whether the peer is heard from, in whatever generation. */
     boolean isHeard(long peerId) {
         Session session = sessions.get(peerId);
         return session != null && isLive(session);

@@ -125,7 +125,8 @@ public final class Leader implements Role {
         return follower == null ? member.getId() == contacts.selfId : isAcknowledging(follower);
     }
 
-    /** Whether another member has synced the whole log, on a disk that is not slow. */ public boolean hasSyncedAllQuickly(NodeRef member) {
+    /** Whether another member has synced the whole log, on a disk that is not slow. */
+    public boolean hasSyncedAllQuickly(NodeRef member) {
         Progress follower = find(member.getId());
         return follower != null && follower.matchedIndex == log.lastIndex() && !contacts.isSlow(member.getId());
     }
@@ -340,7 +341,9 @@ public final class Leader implements Role {
     }
 
     private long voterSilenceTicks() {
-        return ticker.since(majority(ticker.now(), follower -> contacts.isSlow(follower.node.getId()) ? ticker.now() : follower.heardTick()));
+        return ticker.since(majority(
+                ticker.now(),
+                follower -> contacts.isSlow(follower.node.getId()) ? ticker.now() : follower.heardTick()));
     }
 
     private boolean isAcknowledging(Progress follower) {

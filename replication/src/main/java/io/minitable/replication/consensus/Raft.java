@@ -18,7 +18,7 @@ public final class Raft {
     private static final int SPREAD_TICKS = 2;
     private static final int MIN_RETRY_TICKS = 3;
     private static final int MAX_RETRY_TICKS = 8;
-private static final int MAX_SYNC_TICKS = 40;
+    private static final int MAX_SYNC_TICKS = 40;
 
     private final Contacts contacts;
     private final Ticker ticker;
@@ -27,16 +27,16 @@ private static final int MAX_SYNC_TICKS = 40;
     private Role role;
     private int divergedTerm;
 
-/** Its election in the present term, while nobody is known to have won. Slow disks give their votes after it has asked again. */
-private @Nullable Candidate election;
+    /** Its election in the present term, while nobody is known to have won. Slow disks give their votes after it has asked again. */
+    private @Nullable Candidate election;
 
     /** It has encouraged another candidate, and does not stand against it before this tick. */
     private long yieldUntilTick;
 
     /** When the oldest of the outgoing messages was made. */
-private long outgoingSinceTick;
+    private long outgoingSinceTick;
 
-private record Outgoing(NodeRef target, Message message) {}
+    private record Outgoing(NodeRef target, Message message) {}
 
     /** An eager replica stands for election at once, and any other only after a leader's usual time of silence. */
     public Raft(Contacts contacts, RaftLog log, boolean eager) {
@@ -129,11 +129,12 @@ private record Outgoing(NodeRef target, Message message) {}
         if (!outgoing.isEmpty() && log.isStateSynced() && log.syncedIndex() == log.lastIndex()) {
             outgoing.forEach(next -> output.send(next.target(), next.message()));
             outgoing.clear();
-int waitedTicks = (int) Math.min(ticker.since(outgoingSinceTick), MAX_SYNC_TICKS);
-if (waitedTicks > 1) {
-// The others' disks may be as slow, so this term's election gets a few times as long to end.
-yieldUntilTick = Math.max(yieldUntilTick, ticker.now() + contacts.random.nextInt(2 * waitedTicks, 4 * waitedTicks));
-}
+            int waitedTicks = (int) Math.min(ticker.since(outgoingSinceTick), MAX_SYNC_TICKS);
+            if (waitedTicks > 1) {
+                // The others' disks may be as slow, so this term's election gets a few times as long to end.
+                yieldUntilTick = Math.max(
+                        yieldUntilTick, ticker.now() + contacts.random.nextInt(2 * waitedTicks, 4 * waitedTicks));
+            }
         }
         switch (role) {
             case Leader leader -> leader.emit(output);
@@ -210,8 +211,12 @@ yieldUntilTick = Math.max(yieldUntilTick, ticker.now() + contacts.random.nextInt
         if (!vote.granted()) {
             enter(vote.term());
         } else if (role instanceof Candidate latest) {
-Candidate candidate = election != null && election.term() == vote.term() ? election : latest;
-if (candidate.term() == vote.term() && candidate.preVote() == vote.preVote()) { candidate.granted().add(sender.getId()); count(candidate); } }
+            Candidate candidate = election != null && election.term() == vote.term() ? election : latest;
+            if (candidate.term() == vote.term() && candidate.preVote() == vote.preVote()) {
+                candidate.granted().add(sender.getId());
+                count(candidate);
+            }
+        }
     }
 
     private void standIfAfter(long tick) {
@@ -230,7 +235,9 @@ if (candidate.term() == vote.term() && candidate.preVote() == vote.preVote()) { 
         Candidate candidate = new Candidate(term, preVote, retryTick, new HashSet<>(Set.of(contacts.selfId)));
         become(candidate);
         if (!preVote) {
-            log.vote(term, contacts.selfId); election = candidate; }
+            log.vote(term, contacts.selfId);
+            election = candidate;
+        }
         Message ballot = new Message.Ballot(
                 term, log.committedMembers().getIndex(), preVote, sticky, lastTerm(), log.lastIndex());
         for (NodeRef voter : log.effectiveMembers().getVotersList()) {
@@ -255,7 +262,7 @@ if (candidate.term() == vote.term() && candidate.preVote() == vote.preVote()) { 
     private void enter(int term) {
         if (term > log.term()) {
             log.vote(term, 0);
-election = null;
+            election = null;
             // A candidate keeps its pace, so a term that it had missed delays no election.
             if (role instanceof Candidate candidate) {
                 role = candidate.abandoned();
@@ -270,7 +277,7 @@ election = null;
             contacts.endGeneration();
         }
         role = next;
-election = next instanceof Candidate ? election : null;
+        election = next instanceof Candidate ? election : null;
     }
 
     private Follower newFollower() {
@@ -292,13 +299,15 @@ election = next instanceof Candidate ? election : null;
 
     /** A message replaces one of its kind that still waits for the disk, so that a hung disk gathers none. */
     private void send(NodeRef target, Message message) {
-outgoingSinceTick = outgoing.isEmpty() ? ticker.now() : outgoingSinceTick;
-        outgoing.removeIf(waiting ->
-                waiting.target().getId() == target.getId() && waiting.message().getClass() == message.getClass() && isPreVote(waiting.message()) == isPreVote(message));
+        outgoingSinceTick = outgoing.isEmpty() ? ticker.now() : outgoingSinceTick;
+        outgoing.removeIf(waiting -> waiting.target().getId() == target.getId()
+                && waiting.message().getClass() == message.getClass()
+                && isPreVote(waiting.message()) == isPreVote(message));
         outgoing.add(new Outgoing(target, message));
     }
 
-private static boolean isPreVote(Message message) {
-return (message instanceof Message.Ballot ballot && ballot.preVote()) || (message instanceof Message.Vote vote && vote.preVote());
-}
+    private static boolean isPreVote(Message message) {
+        return (message instanceof Message.Ballot ballot && ballot.preVote())
+                || (message instanceof Message.Vote vote && vote.preVote());
+    }
 }

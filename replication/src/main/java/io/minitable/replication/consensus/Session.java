@@ -15,7 +15,7 @@ public final class Session {
     long syncedFloor;
 
     boolean diskFull;
-boolean diskSlow;
+    boolean diskSlow;
 
     /** The peer has gone on to another generation, so no more beats are expected. */
     boolean ended;

@@ -1,14 +1,14 @@
 package io.minitable.replication.disk;
 
-import java.io.SyncFailedException;
-import java.util.BitSet;
 import com.google.protobuf.ByteString;
 import java.io.EOFException;
+import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +23,7 @@ public final class MemoryDisk implements Disk {
     private final Map<String, ByteString> aside = new TreeMap<>();
     private long freeBytes = Long.MAX_VALUE;
     private long secrets;
-private boolean failsNextSync;
+    private boolean failsNextSync;
     private @Nullable Bookmark bookmark;
 
     /** Cuts the power: each file keeps its unsynced writes up to a random point, and the last of them is torn. */
@@ -36,8 +36,10 @@ private boolean failsNextSync;
                 file.undo(undo, write == kept ? random.nextInt(undo.length() + 1) : 0);
             }
             file.unsynced.clear();
-file.onlyCached.stream().filter(offset -> offset < file.size).forEach(offset -> file.bytes[offset] = 0);
-file.onlyCached.clear(); } }
+            file.onlyCached.stream().filter(offset -> offset < file.size).forEach(offset -> file.bytes[offset] = 0);
+            file.onlyCached.clear();
+        }
+    }
 
     /** An independent disk with the same files, and no bookmark. */
     public synchronized MemoryDisk copy() {
@@ -45,7 +47,7 @@ file.onlyCached.clear(); } }
         files.forEach((name, file) -> {
             copy.replace(name, ByteBuffer.wrap(file.bytes, 0, file.size));
             copy.file(name).unsynced.addAll(file.unsynced);
-copy.file(name).onlyCached.or(file.onlyCached);
+            copy.file(name).onlyCached.or(file.onlyCached);
         });
         copy.aside.putAll(aside);
         copy.secrets = secrets;
@@ -58,9 +60,11 @@ copy.file(name).onlyCached.or(file.onlyCached);
     }
 
     /** As on Linux, what that sync should have written can still be read, but no later one writes it. */
-public synchronized void failNextSync() { failsNextSync = true; }
+    public synchronized void failNextSync() {
+        failsNextSync = true;
+    }
 
-public synchronized void setFreeBytes(long bytes) {
+    public synchronized void setFreeBytes(long bytes) {
         freeBytes = bytes;
     }
 
@@ -95,20 +99,21 @@ public synchronized void setFreeBytes(long bytes) {
             file.bytes = Arrays.copyOf(file.bytes, end + file.size / 2);
         }
         bytes.get(file.bytes, start, length);
-file.onlyCached.clear(start, end);
+        file.onlyCached.clear(start, end);
         file.size = Math.max(file.size, end);
     }
 
     @Override
     public synchronized void sync(String name) {
         Content file = file(name);
-if (failsNextSync) {
-failsNextSync = false;
-file.unsynced.forEach(write -> file.onlyCached.set(write.start(), write.start() + write.length()));
-file.unsynced.clear();
-throw new UncheckedIOException(new SyncFailedException(name));
-}
-file.unsynced.clear(); }
+        if (failsNextSync) {
+            failsNextSync = false;
+            file.unsynced.forEach(write -> file.onlyCached.set(write.start(), write.start() + write.length()));
+            file.unsynced.clear();
+            throw new UncheckedIOException(new SyncFailedException(name));
+        }
+        file.unsynced.clear();
+    }
 
     @Override
     public synchronized void truncate(String name, long size) {
@@ -189,7 +194,7 @@ file.unsynced.clear(); }
         byte[] bytes = new byte[0];
         int size;
         final List<Undo> unsynced = new ArrayList<>();
-final BitSet onlyCached = new BitSet();
+        final BitSet onlyCached = new BitSet();
 
         void undo(Undo undo, int keptBytes) {
             size = Math.max(undo.sizeBefore(), undo.start() + keptBytes);

@@ -1,10 +1,10 @@
 package io.minitable.replication.exchange;
 
-import io.minitable.protocol.GroupPulse;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.GroupBeat;
 import io.minitable.protocol.GroupMessage;
+import io.minitable.protocol.GroupPulse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.consensus.Contacts;
 import io.minitable.replication.consensus.Message;
@@ -31,7 +31,7 @@ public final class Outbox {
     private final Contacts contacts;
     private final SharedLog log;
     private final Rounds rounds;
-private final Pulses pulses;
+    private final Pulses pulses;
     private final Map<Long, NodeRef> lastHeard = new HashMap<>();
     private final Map<String, Long> occupants = new HashMap<>();
     private final Set<Long> fenced = new HashSet<>();
@@ -47,13 +47,18 @@ private final Pulses pulses;
         void speak();
     }
 
-    public Outbox(Environment environment, Method<GroupBatch, Empty> method, Method<GroupPulse, Empty> pulse, Contacts contacts, SharedLog log) {
+    public Outbox(
+            Environment environment,
+            Method<GroupBatch, Empty> method,
+            Method<GroupPulse, Empty> pulse,
+            Contacts contacts,
+            SharedLog log) {
         this.environment = environment;
         this.method = method;
         this.contacts = contacts;
         this.log = log;
         this.rounds = new Rounds(environment.random().nextLong());
-this.pulses = new Pulses(environment, pulse, rounds);
+        this.pulses = new Pulses(environment, pulse, rounds);
     }
 
     public Rounds rounds() {
@@ -107,7 +112,9 @@ this.pulses = new Pulses(environment, pulse, rounds);
             }
             batch.sentLately = false;
         }
-if (log.hungFor().isZero()) { pulses.send(); }
+        if (log.hungFor().isZero()) {
+            pulses.send();
+        }
     }
 
     public NodeRef current(NodeRef node) {
@@ -196,7 +203,7 @@ if (log.hungFor().isZero()) { pulses.send(); }
                 .setSyncedFloor(fenced.contains(targetId) ? 0 : log.syncedFloor())
                 .setDiskFull(log.isDiskFull())
                 .setDiskSlow(log.isSlow())
-.setAsks(batch.asks);
+                .setAsks(batch.asks);
         GroupBatch.Builder message = GroupBatch.newBuilder()
                 .setSender(environment.self())
                 .setReceiverId(targetId)
@@ -208,11 +215,12 @@ if (log.hungFor().isZero()) { pulses.send(); }
         batch.asks = false;
         batch.sentLately = true;
         rounds.stamp(message);
-        // Beats say that the node takes part. One whose disk hangs cannot, and its peers go on only without one that is silent.
-if (log.hungFor().isZero()) {
-environment.rpc().send(address, method, message.build());
-pulses.noteSent(targetId, address, message.getRaft().size());
-}
+        // Beats say that the node takes part. One whose disk hangs cannot, and its peers go on only without one that is
+        // silent.
+        if (log.hungFor().isZero()) {
+            environment.rpc().send(address, method, message.build());
+            pulses.noteSent(targetId, address, message.getRaft().size());
+        }
     }
 
     private static final class Batch {

@@ -2,7 +2,6 @@ package io.minitable.replication.exchange;
 
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.GroupPulse;
-import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Method;
 import java.time.Duration;
@@ -36,7 +35,10 @@ final class Pulses {
 
     void noteSent(long peerId, String address, int bytes) {
         if (bytes >= LARGE_BYTES) {
-            underway.put(peerId, new Underway(address, rounds.with(peerId), environment.loop().nanoTime()));
+            underway.put(
+                    peerId,
+                    new Underway(
+                            address, rounds.with(peerId), environment.loop().nanoTime()));
         }
     }
 
@@ -47,7 +49,14 @@ final class Pulses {
                 .removeIf(last -> rounds.with(last.getKey()) >= last.getValue().round + ROUNDS_TO_ARRIVE
                         || nowNanos - last.getValue().sentNanos > PATIENCE.toNanos());
         for (Underway batch : underway.values()) {
-            environment.rpc().send(batch.address, method, GroupPulse.newBuilder().setSenderId(environment.self().getId()).build());
+            environment
+                    .rpc()
+                    .send(
+                            batch.address,
+                            method,
+                            GroupPulse.newBuilder()
+                                    .setSenderId(environment.self().getId())
+                                    .build());
         }
     }
 }

@@ -43,9 +43,11 @@ public final class Rounds {
     }
 
     /** The present round with a peer. */
-long with(long peerId) { return peer(peerId).round; }
+    long with(long peerId) {
+        return peer(peerId).round;
+    }
 
-void stamp(GroupBatch.Builder batch) {
+    void stamp(GroupBatch.Builder batch) {
         Peer peer = peer(batch.getReceiverId());
         batch.setStamp(GroupBatch.Stamp.newBuilder().setRun(run).setRound(peer.round));
         Map.Entry<Long, Long> latest = peer.seen.lastEntry();

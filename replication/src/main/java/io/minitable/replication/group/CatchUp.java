@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +57,6 @@ final class CatchUp<R> {
     private long leaderCommitIndex;
     private long nextInquiryTick;
     private long ledTick;
-
-    
 
     /** When another node last showed that it has the group. */
     private long signOfLifeTick;
@@ -248,7 +245,7 @@ final class CatchUp<R> {
         }
         // A blank replica cannot join yet, and its parent's split may still make this incarnation the first.
         boolean announces = !replica.hasJoined() && !log.isBlank();
-        
+
         GroupMessage inquiry = GroupMessage.newBuilder()
                 .setGroupId(log.groupId())
                 .setInquiry(GroupMessage.Inquiry.newBuilder()
@@ -299,11 +296,8 @@ final class CatchUp<R> {
         return !log.isBlank()
                 && waitingFor().isEmpty()
                 && !(log.damage().exists() && replica.isAlone())
-                
                 && log.effectiveMembers().getIndex() >= newestMembers.getIndex();
     }
-
-    
 
     private Stream<Peer> fresh() {
         return peers.values().stream().filter(peer -> ticker.since(peer.tick()) < FRESH_TICKS);

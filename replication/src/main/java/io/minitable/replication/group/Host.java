@@ -129,7 +129,7 @@ public final class Host<R> implements ReplicationHost<R> {
         host.restoreReplicas(name);
         Arbiter.start(environment, name, disk);
         environment.rpc().receive(host.methods.batch(), host::receive);
-environment.rpc().receive(host.methods.pulse(), pulse -> host.peers.notePulse(pulse.getSenderId()));
+        environment.rpc().receive(host.methods.pulse(), pulse -> host.peers.notePulse(pulse.getSenderId()));
         environment.rpc().serve(host.methods.fetchEntries(), host.sources::fetchEntries);
         environment.rpc().serve(host.methods.snapshot(), host.sources::snapshot);
         return host;
@@ -276,9 +276,11 @@ environment.rpc().receive(host.methods.pulse(), pulse -> host.peers.notePulse(pu
     }
 
     @Override
-public Duration hungFor() { return surroundings.sharedLog().hungFor(); }
+    public Duration hungFor() {
+        return surroundings.sharedLog().hungFor();
+    }
 
-@Override
+    @Override
     public LongStream laggingGroupIds() {
         return ticks.lagging().mapToLong(Replica::id);
     }

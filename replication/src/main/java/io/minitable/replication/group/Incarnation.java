@@ -78,8 +78,6 @@ final class Incarnation {
         rejoin = new Rejoin(nonce(), Rejoin.FIRST, rejoin.past(), Map.of());
     }
 
-    
-
     /** Adds a way to learn that the node has never had a replica of the group before. */
     void countAsFirstIf(BooleanSupplier evidence) {
         BooleanSupplier earlier = first;

@@ -106,11 +106,13 @@ final class Peers {
     }
 
     void notePulse(long senderId) {
-heardTicks.replace(senderId, ticker.now());
-if (!isFenced(senderId)) { surroundings.contacts().notePulse(senderId); }
-}
+        heardTicks.replace(senderId, ticker.now());
+        if (!isFenced(senderId)) {
+            surroundings.contacts().notePulse(senderId);
+        }
+    }
 
-void membersChanged() {
+    void membersChanged() {
         membersAreStale = true;
     }
 

@@ -1,6 +1,5 @@
 package io.minitable.replication.group;
 
-import io.minitable.replication.rejoin.Rejoin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -19,6 +18,7 @@ import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Session;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import io.minitable.replication.rejoin.Rejoin;
 import io.minitable.rpc.Futures;
 import java.util.List;
 import java.util.Optional;
@@ -103,7 +103,8 @@ final class Replica<R> implements ReplicatedGroup<R> {
     public ReplicaStatus status() {
         boolean caughtUp = leaderId() != 0
                 && applier.hasState()
-                && !surroundings.sharedLog().hasNoRoom() && surroundings.sharedLog().hungFor().isZero()
+                && !surroundings.sharedLog().hasNoRoom()
+                && surroundings.sharedLog().hungFor().isZero()
                 && catchUp.leaderCommitIndex() - appliedIndex() <= surroundings.maxPending();
         return new ReplicaStatus(
                 log.term(),

@@ -29,7 +29,7 @@ public record LogRecovery(SharedLog shared, NavigableMap<Long, GroupLog> logs) {
         int first = numbers.isEmpty() ? 1 : numbers.getFirst();
         int last = numbers.isEmpty() ? 1 : numbers.getLast();
         int lastWriteOffset = 0;
-int endOffset = Segments.HEADER_BYTES;
+        int endOffset = Segments.HEADER_BYTES;
         boolean newDamage = false;
         int expected = first;
         for (int segment : numbers) {
@@ -41,7 +41,7 @@ int endOffset = Segments.HEADER_BYTES;
             expected = segment + 1;
             SegmentScan scan = segments.scan(segment, segment == last, replays);
             lastWriteOffset = scan.lastWriteOffset();
-endOffset = scan.endOffset();
+            endOffset = scan.endOffset();
             if (scan.damagedOffset().isPresent()
                     && segments.copyAside(segment, scan.damagedOffset().getAsInt())) {
                 LOGGER.error("segment {} of the {} log is damaged; a copy of it is kept aside", segment, name);

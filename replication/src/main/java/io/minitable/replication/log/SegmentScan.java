@@ -25,7 +25,7 @@ final class SegmentScan {
 
     private int endOffset = Segments.HEADER_BYTES;
     private int lastWriteOffset;
-private OptionalInt damagedOffset = OptionalInt.empty();
+    private OptionalInt damagedOffset = OptionalInt.empty();
 
     interface Visitor {
         void visit(GroupLogRecord record, long position, int sizeBytes);
@@ -49,9 +49,11 @@ private OptionalInt damagedOffset = OptionalInt.empty();
     }
 
     /** Where the last write began, with the header if it was the first. */
-int lastWriteOffset() { return lastWriteOffset; }
+    int lastWriteOffset() {
+        return lastWriteOffset;
+    }
 
-/** Where the last damage begins. */
+    /** Where the last damage begins. */
     OptionalInt damagedOffset() {
         return damagedOffset;
     }
@@ -79,7 +81,10 @@ int lastWriteOffset() { return lastWriteOffset; }
                             .isPresent()) {
                 accept();
                 endOffset = (int) end;
-if (start > Segments.HEADER_BYTES && record.filter(GroupLogRecord::getBeginsWrite).isPresent()) { lastWriteOffset = start; }
+                if (start > Segments.HEADER_BYTES
+                        && record.filter(GroupLogRecord::getBeginsWrite).isPresent()) {
+                    lastWriteOffset = start;
+                }
             }
             offset = record.isPresent() ? (int) end : nextGoodOffset(offset);
             if (offset < 0) {

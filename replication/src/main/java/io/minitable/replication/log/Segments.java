@@ -133,15 +133,18 @@ final class Segments {
     }
 
     /**
- * Drops all after a segment's whole records, and makes the last write again. A killed process may have left that in the cache.
- * So may a sync that failed, and no later one would then write it.
- */
-void keep(int segment, int lastWriteOffset, int endOffset) {
+     * Drops all after a segment's whole records, and makes the last write again. A killed process may have left that in the cache.
+     * So may a sync that failed, and no later one would then write it.
+     */
+    void keep(int segment, int lastWriteOffset, int endOffset) {
         if (endOffset == HEADER_BYTES) {
             delete(segment);
         } else {
             disk.truncate(name(segment), endOffset);
-disk.write(name(segment), lastWriteOffset, disk.read(name(segment), lastWriteOffset, endOffset - lastWriteOffset));
+            disk.write(
+                    name(segment),
+                    lastWriteOffset,
+                    disk.read(name(segment), lastWriteOffset, endOffset - lastWriteOffset));
             disk.sync(name(segment));
         }
     }

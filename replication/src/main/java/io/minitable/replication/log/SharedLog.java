@@ -28,7 +28,7 @@ public final class SharedLog {
     private static final Duration STALL = Duration.ofMillis(700);
 
     private static final Duration HANG = Duration.ofSeconds(5);
-static final long NO_GROUP = -1;
+    static final long NO_GROUP = -1;
 
     private static final Duration NOTABLY_SLOW = Duration.ofMillis(250);
 
@@ -63,14 +63,14 @@ static final long NO_GROUP = -1;
     private long writingSinceNanos;
     private long recentSyncNanos;
     private long recentSyncs;
-private long slowUntilNanos;
+    private long slowUntilNanos;
 
     SharedLog(Environment environment, String name, LogLimits limits, Segments segments) {
         this.environment = environment;
         this.limits = limits;
         this.segments = segments;
         this.run = environment.random().nextLong() | 1;
-this.slowUntilNanos = environment.loop().nanoTime();
+        this.slowUntilNanos = environment.loop().nanoTime();
         this.pace = Pace.lingering(
                 environment.loop(),
                 environment.settings().orZero().duration("replication.sync_delay", Duration.ofNanos(300_000)));
@@ -170,22 +170,23 @@ this.slowUntilNanos = environment.loop().nanoTime();
 
     /** Whether one write has been under way for so long that the disk seems to hang. */
     public boolean isStalled() {
-        return writingNanos() > STALL.toNanos(); }
+        return writingNanos() > STALL.toNanos();
+    }
 
-/** Whether the write under way, or a recent one, takes so long that others should be patient. */
-public boolean isSlow() {
-return writingNanos() > NOTABLY_SLOW.toNanos() || environment.loop().nanoTime() - slowUntilNanos < 0;
-}
+    /** Whether the write under way, or a recent one, takes so long that others should be patient. */
+    public boolean isSlow() {
+        return writingNanos() > NOTABLY_SLOW.toNanos() || environment.loop().nanoTime() - slowUntilNanos < 0;
+    }
 
-/** For how long the write under way has gone on, if that is so long that the node can promise nothing. Otherwise zero. */
-public Duration hungFor() {
-long nanos = writingNanos();
-return nanos > HANG.toNanos() ? Duration.ofNanos(nanos) : Duration.ZERO;
-}
+    /** For how long the write under way has gone on, if that is so long that the node can promise nothing. Otherwise zero. */
+    public Duration hungFor() {
+        long nanos = writingNanos();
+        return nanos > HANG.toNanos() ? Duration.ofNanos(nanos) : Duration.ZERO;
+    }
 
-private long writingNanos() {
-return writing && !closed ? environment.loop().nanoTime() - writingSinceNanos : 0;
-}
+    private long writingNanos() {
+        return writing && !closed ? environment.loop().nanoTime() - writingSinceNanos : 0;
+    }
 
     /** The mean time of the syncs since the last call, with any that is under way. */
     public Duration takeSyncTime() {
@@ -332,7 +333,7 @@ return writing && !closed ? environment.loop().nanoTime() - writingSinceNanos : 
                     recentSyncs++;
                     syncTimer.record(nanos, TimeUnit.NANOSECONDS);
                     if (nanos > NOTABLY_SLOW.toNanos()) {
-slowUntilNanos = environment.loop().nanoTime() + HANG.toNanos();
+                        slowUntilNanos = environment.loop().nanoTime() + HANG.toNanos();
                         LOGGER.warn(
                                 "Writing and syncing {} bytes of the log took {} ms",
                                 bytes,

@@ -125,14 +125,14 @@ public record Rejoin(long nonce, long incarnation, Past past, Map<Long, LogEnd> 
     }
 
     /**
- * Members may have stored any number but the first, and could not vouch for the next start if it went unused. So it is kept,
- * which is safe once no old copy of the disk can take it again. Without another voter the replica could do nothing anyway.
- */
-private boolean isKnownToAVoter(View view) {
-return view.others().stream().anyMatch(member -> member.voter() && heard.containsKey(member.id()));
-}
+     * Members may have stored any number but the first, and could not vouch for the next start if it went unused. So it is kept,
+     * which is safe once no old copy of the disk can take it again. Without another voter the replica could do nothing anyway.
+     */
+    private boolean isKnownToAVoter(View view) {
+        return view.others().stream().anyMatch(member -> member.voter() && heard.containsKey(member.id()));
+    }
 
-/** A new learner has nothing to keep, but an old copy of its disk must not pass for its latest afterwards. */
+    /** A new learner has nothing to keep, but an old copy of its disk must not pass for its latest afterwards. */
     private boolean isKnownToMostVoters(View view) {
         List<Member> voters = view.others().stream().filter(Member::voter).toList();
         return 2 * voters.stream().filter(voter -> hasLogOf(voter, view)).count() > voters.size();

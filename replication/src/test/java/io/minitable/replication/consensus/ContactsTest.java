@@ -11,7 +11,8 @@ class ContactsTest {
     void noEchoOfAnEarlierRunConfirmsARound() {
         Contacts contacts = new Contacts(1, new Ticker(), new SplittableRandom(1));
         for (int run = 0; run < 20; run++) {
-            GroupBeat echoing = GroupBeat.newBuilder().setEcho(contacts.nextRound()).build();
+            GroupBeat echoing =
+                    GroupBeat.newBuilder().setEcho(contacts.nextRound()).build();
             assertThat(contacts.hear(CoreNode.ref(2), echoing).echo).isEqualTo(echoing.getEcho());
 
             contacts.beginRun();

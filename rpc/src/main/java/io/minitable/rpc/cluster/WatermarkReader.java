@@ -106,15 +106,16 @@ public final class WatermarkReader {
 
     private CompletableFuture<WatermarkReading> call(WatermarkRequest request, Duration timeout) {
         long sentNanos = loop.nanoTime();
-long knownVersion = cluster.catalog().version();
+        long knownVersion = cluster.catalog().version();
         WatermarkRequest dated = request.toBuilder()
                 .setReachedMicros(cluster.clock().lowerBoundMicros())
                 .build();
         return controllers.call(KeeperMethods.READ_WATERMARKS, dated, timeout).thenCompose(reply -> {
             if (reply.getCatalogVersion() < knownVersion) {
-throw SqlState.UNAVAILABLE.error("these controllers are behind this node: they were restored, or given up by a force");
-}
-cluster.clock().observe(reply.getClock(), sentNanos);
+                throw SqlState.UNAVAILABLE.error(
+                        "these controllers are behind this node: they were restored, or given up by a force");
+            }
+            cluster.clock().observe(reply.getClock(), sentNanos);
             return catalogFrom(reply.getCatalogVersion())
                     .thenApply(catalog -> new WatermarkReading(reply, catalog, cluster.clock()));
         });

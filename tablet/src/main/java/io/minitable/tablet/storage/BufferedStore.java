@@ -37,9 +37,9 @@ public final class BufferedStore implements Store {
     private boolean acceptedWrites = true;
 
     /** The spans of the files that wait in line, oldest first. */
-private final Deque<Span> awaitedFiles = new ArrayDeque<>();
+    private final Deque<Span> awaitedFiles = new ArrayDeque<>();
 
-/** Edits that are closed to additions, and the snapshot or file that is due right after them. */
+    /** Edits that are closed to additions, and the snapshot or file that is due right after them. */
     private record Run(
             long number, EditBuffer edits, @Nullable Runnable sequel) {}
 
@@ -111,7 +111,10 @@ private final Deque<Span> awaitedFiles = new ArrayDeque<>();
             public void ingest() {
                 held.forget(span);
                 awaitFile(span);
-passOnInBackground(endRun(() -> { file.ingest(); forgetOldestFile(); }));
+                passOnInBackground(endRun(() -> {
+                    file.ingest();
+                    forgetOldestFile();
+                }));
             }
 
             @Override
@@ -121,16 +124,20 @@ passOnInBackground(endRun(() -> { file.ingest(); forgetOldestFile(); }));
         };
     }
 
-    private synchronized void awaitFile(Span span) { awaitedFiles.addLast(span); }
+    private synchronized void awaitFile(Span span) {
+        awaitedFiles.addLast(span);
+    }
 
-private synchronized void forgetOldestFile() { awaitedFiles.removeFirst(); }
+    private synchronized void forgetOldestFile() {
+        awaitedFiles.removeFirst();
+    }
 
-/** Whether a file that waits in line may bring this row, which no batch will then announce. */
-synchronized boolean awaitsFile(byte[] key) {
-return !awaitedFiles.isEmpty() && awaitedFiles.stream().anyMatch(span -> span.contains(Space.ROWS, key));
-}
+    /** Whether a file that waits in line may bring this row, which no batch will then announce. */
+    synchronized boolean awaitsFile(byte[] key) {
+        return !awaitedFiles.isEmpty() && awaitedFiles.stream().anyMatch(span -> span.contains(Space.ROWS, key));
+    }
 
-/** Writers that heed this never have to help. */
+    /** Writers that heed this never have to help. */
     public StoreHealth.Backlog backlog() {
         long runs = Math.ceilDiv(waitingBytes(), runBytes);
         if (runs > MAX_WAITING_RUNS) {
@@ -299,7 +306,7 @@ return !awaitedFiles.isEmpty() && awaitedFiles.stream().anyMatch(span -> span.co
     private synchronized void forget() {
         gathering = new EditBuffer();
         waiting.clear();
-awaitedFiles.clear();
+        awaitedFiles.clear();
         waitingBytes = 0;
         passedRunNumber = lastRunNumber;
     }

@@ -75,11 +75,11 @@ public final class RowLoader {
     }
 
     private void load(HeldRows.Row row) {
-if (store.awaitsFile(row.key)) {
-held.finishRead(row, null);
-Futures.complete(row.loaded);
-return;
-}
+        if (store.awaitsFile(row.key)) {
+            held.finishRead(row, null);
+            Futures.complete(row.loaded);
+            return;
+        }
         PackedEdits.Edit buffered = store.findBuffered(Space.ROWS, row.key);
         if (buffered != null) {
             held.finishRead(row, held.reserve(buffered.value()));

@@ -67,22 +67,24 @@ class RowLoaderTest {
     }
 
     @Test
-void aRowThatIsHeldWhileItsFileWaitsInLineIsNotTakenForAbsent() {
-byte[] key = Ints.toByteArray(1);
-Deque<Runnable> background = new ArrayDeque<>();
-var slow = new BufferedStore(below, background::add, 100);
-RowFile file = slow.newRowFile(new Span(Space.ROWS, key, Ints.toByteArray(2)));
-file.add(key, key);
-file.seal();
-file.ingest();
+    void aRowThatIsHeldWhileItsFileWaitsInLineIsNotTakenForAbsent() {
+        byte[] key = Ints.toByteArray(1);
+        Deque<Runnable> background = new ArrayDeque<>();
+        var slow = new BufferedStore(below, background::add, 100);
+        RowFile file = slow.newRowFile(new Span(Space.ROWS, key, Ints.toByteArray(2)));
+        file.add(key, key);
+        file.seal();
+        file.ingest();
 
-world.await(new RowLoader(process, slow, Duration.ofMillis(1)).hold(List.of(key)).loaded());
-slow.drain();
+        world.await(new RowLoader(process, slow, Duration.ofMillis(1))
+                .hold(List.of(key))
+                .loaded());
+        slow.drain();
 
-assertThat(slow.get(Space.ROWS, key)).isEqualTo(key);
-}
+        assertThat(slow.get(Space.ROWS, key)).isEqualTo(key);
+    }
 
-@Test
+    @Test
     void rowsPastTheBoundAreNotKeptAndReleasingMakesRoom() {
         var row = new byte[1 << 20];
         int fitting = (int) (HeldRows.MAX_BYTES / row.length);

@@ -13,10 +13,12 @@ final class RisingWatermarks {
     static void check(List<WatermarkRead> reads) {
         NavigableMap<Long, Long> highestByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, Long.MIN_VALUE));
         long latestForce = 0;
-for (WatermarkRead read : reads) {
-// Controllers that a force has given up cannot know it, nor can a gateway that is cut off with them.
-if (read.forcedAt() < latestForce) { continue; }
-latestForce = read.forcedAt();
+        for (WatermarkRead read : reads) {
+            // Controllers that a force has given up cannot know it, nor can a gateway that is cut off with them.
+            if (read.forcedAt() < latestForce) {
+                continue;
+            }
+            latestForce = read.forcedAt();
             long earlier =
                     highestByNanos.lowerEntry(read.interval().invokedNanos()).getValue();
             if (read.watermark() < earlier) {
