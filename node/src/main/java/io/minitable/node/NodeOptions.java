@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** What a node was told on its command line. */
-record NodeOptions(
+public record NodeOptions(
         String name,
         Set<RoleName> roles,
         Address address,
@@ -21,6 +21,8 @@ record NodeOptions(
         List<String> controllers,
         Path dataDir,
         Settings settings) {
+    /** Comes before the name in the error for a setting that no role reads. */
+    public static final String NO_SUCH_SETTING = "there is no setting ";
 
     int sqlPort() {
         return settings.orZero().count("gateway.sql_port", 0);
@@ -67,7 +69,7 @@ record NodeOptions(
         }
         for (String setting : settings.unread()) {
             if (prefixesOfOthers.stream().noneMatch(setting::startsWith)) {
-                throw SqlState.CONFIGURATION_ERROR.error("there is no setting " + setting, "See docs/settings.md.");
+                throw SqlState.CONFIGURATION_ERROR.error(NO_SUCH_SETTING + setting, "See docs/settings.md.");
             }
         }
     }

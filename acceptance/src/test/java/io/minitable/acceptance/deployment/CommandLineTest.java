@@ -181,6 +181,17 @@ class CommandLineTest {
     }
 
     @Test
+    void aMistypedSettingThatNoNodeWasStartedWithIsForgottenOnceItIsRefused() throws Exception {
+        run(0, "cluster start --dir c --tablet-servers 1 --sample-servers 1 --base-port " + ports.first());
+        run(0, "cluster start --dir c --set tablet.tik=1s --set tablet.tick=40ms");
+        LocalCluster.open(folder.resolve("c")).nodes(RoleName.TABLET).forEach(CommandLineTest::kill);
+
+        assertThat(run(1, "cluster start --dir c")).contains("there is no setting tablet.tik");
+        run(0, "cluster start --dir c");
+        assertThat(LocalCluster.open(folder.resolve("c")).layout().settings()).containsOnlyKeys("tablet.tick");
+    }
+
+    @Test
     void aCommandWhoseOutputCannotBeWrittenFails() throws Exception {
         assumeTrue(Files.exists(Path.of("/dev/full")), "this system has no device that is always full");
 

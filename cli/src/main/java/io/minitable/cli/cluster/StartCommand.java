@@ -3,6 +3,7 @@ package io.minitable.cli.cluster;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.login.Security;
+import io.minitable.node.NodeOptions;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
 import io.minitable.node.local.LocalNode;
@@ -122,11 +123,24 @@ final class StartCommand implements Callable<Integer> {
         try {
             return cluster.start();
         } catch (MinitableException failed) {
+            forgetRefusedSettings(failed.getMessage());
             throw failed.state()
                     .error(
                             failed.getMessage(),
                             "The other nodes were left running. Mend the cause and start again, or run: "
                                     + "minitable cluster stop --dir " + dir);
+        }
+    }
+
+    /** A setting that was given while all nodes ran is remembered unchecked. No later option could take it away. */
+    private void forgetRefusedSettings(String failure) throws IOException {
+        Layout recorded = LocalCluster.open(dir).layout();
+        Map<String, String> kept = new HashMap<>(recorded.settings());
+        if (kept.keySet()
+                .removeIf(
+                        name -> failure.lines().anyMatch(line -> line.endsWith(NodeOptions.NO_SUCH_SETTING + name)))) {
+            LocalCluster.define(dir, recorded.withSettings(kept));
+            System.err.println("The remembered setting that was refused is now forgotten.");
         }
     }
 }
