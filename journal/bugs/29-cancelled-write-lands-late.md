@@ -14,12 +14,17 @@ still lie in a paused server's socket. So behind each such write goes a delete w
 the order of a key's writes, and tells the tablet what it gave up: once that delete is answered, the earlier write is applied
 or never will be. The client and the tablets are unchanged.
 
-**Cost.** While the tablet of a write in doubt is down, its connection can read and write no table, and gets `57P03`. Other
+A client with a pool may send its next statement on another connection. So a failed statement also gives its writes a second to
+arrive before it answers. With the `DELETE` on a second connection, rows were left in 8 of 8 rounds without that, and in none with it. That
+depends on speed, so no test asserts it.
+
+**Cost.** A cancel of a write can take a second longer. While the tablet of a write in doubt is down, its connection can read and write no table, and gets `57P03`. Other
 connections, settings, DDL, the system tables and every `CALL` but a backup go on working. `TRUNCATE` and `DROP` need not
 wait: a write names its table's generation, so it lands before the seal or never. The bookkeeping for each write is not
 measured.
 
-**What is left.** A connection that breaks takes this knowledge with it, so a new connection may still see such a write land.
+**What is left.** Another connection may still see such a write land, if its tablet is slow or down, or if the first connection
+broke. That is within the meaning of `40003`.
 
 **Test.** `InterruptedWritesTest.nothingPassesAWriteThatTimedOut`. `WriteFaultsTest` sent several writes in doubt on one
 connection, and now gives each its own.

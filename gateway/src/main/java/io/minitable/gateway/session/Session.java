@@ -119,6 +119,7 @@ final class Session implements Shortcut.Ending {
         } catch (Disconnected gone) {
             throw gone;
         } catch (RuntimeException failure) {
+            transaction.sentWrites().awaitBriefly();
             fail(MinitableException.from(failure));
         } catch (StackOverflowError tooDeep) {
             fail(new SqlState("54001").error("the statement is nested too deeply"));

@@ -7,6 +7,7 @@ import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.fetch.Cancellation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,8 @@ import java.util.stream.IntStream;
 public final class SentWrites {
     /** No row has it. A delete is taken even by a server whose disk is full. */
     private static final long IMPOSSIBLE_TIMESTAMP = Long.MAX_VALUE;
+
+    private static final Duration GRACE = Duration.ofSeconds(1);
 
     private record Batch(Table table, List<Key> keys, List<CompletableFuture<WriteResult>> results) {
         boolean isSettled() {
@@ -48,6 +51,19 @@ public final class SentWrites {
         return batches.isEmpty();
     }
 
+    /**
+     * Gives those on their way a moment to arrive, before their statement's error is sent. Then, unless a tablet is in
+     * trouble, the client finds the rows at rest on any connection, as it must if it has a pool.
+     */
+    public void awaitBriefly() {
+        boolean _ = new Cancellation()
+                .awaitAny(
+                        List.of(allOf(batches.stream()
+                                .flatMap(batch -> batch.results().stream())
+                                .toList())),
+                        GRACE);
+    }
+
     /** Blocks until none of them can take effect any more. If that fails, they are kept for the next statement. */
     void settle(Cancellation cancellation) {
         while (!areSettled()) {
@@ -67,8 +83,12 @@ public final class SentWrites {
 
     /** Blocks until each has ended, in any way. */
     public static void awaitAll(List<CompletableFuture<WriteResult>> results, Cancellation cancellation) {
-        boolean _ = cancellation.await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .handle((_, _) -> true));
+        boolean _ = cancellation.await(allOf(results));
+    }
+
+    private static CompletableFuture<Boolean> allOf(List<CompletableFuture<WriteResult>> results) {
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true);
     }
 
     private static boolean mayYetApply(CompletableFuture<WriteResult> result) {
