@@ -1,10 +1,11 @@
 package io.minitable.control;
 
+import static io.minitable.control.Requests.ATTEMPT_TIMEOUT;
+import static io.minitable.control.Requests.TIMEOUT;
+
 import io.minitable.core.Column;
 import io.minitable.core.Key;
-import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
-import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AddColumn;
 import io.minitable.protocol.AlterTable;
@@ -12,9 +13,11 @@ import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.CreateView;
 import io.minitable.protocol.DropViews;
+import io.minitable.protocol.EditRole;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.ForceRequest;
+import io.minitable.protocol.Issuer;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
@@ -24,7 +27,6 @@ import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.MoveTablet;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.OperationRequest;
-import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.Rename;
 import io.minitable.protocol.SampleOfTable;
@@ -39,29 +41,62 @@ import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.RoutingMethods;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes the catalog and runs operators' commands. Any thread may call.
  *
  * <p>Each future completes when the work is done, with a notice for the user or an empty string. After a change to the
- * catalog, this node's own catalog shows it. Cancelling a future ends the wait, not the work. An unknown outcome is
+ * catalog, this node's own catalog shows it. Cancelling a future ends the wait, and withdraws work that has not begun. An unknown outcome is
  * 40003; any other error means that nothing was changed.
  */
 public final class ControlClient {
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration TIMEOUT = Duration.ofSeconds(15);
-
-    private final Environment environment;
-    private final Cluster cluster;
     private final ControllerChannel controllers;
+    private final Requests requests;
+    private final @Nullable Issuer issuer;
 
     public ControlClient(Environment environment, Cluster cluster) {
-        this.environment = environment;
-        this.cluster = cluster;
         this.controllers = new ControllerChannel(environment, cluster);
+        this.requests = new Requests(environment, cluster, controllers);
+        this.issuer = null;
+    }
+
+    private ControlClient(ControlClient shared, Issuer issuer) {
+        this.controllers = shared.controllers;
+        this.requests = shared.requests;
+        this.issuer = issuer;
+    }
+
+    /** This client, for changes to the catalog that are to be made only while that user has the right. */
+    public ControlClient onBehalfOf(Issuer user) {
+        return new ControlClient(this, user);
+    }
+
+    /** Completes, within seconds, once no command that was cancelled can still begin. One may yet be in the controllers' log. */
+    public CompletableFuture<Void> cancellationsLapsed() {
+        return requests.lapsed();
+    }
+
+    /** Completes once the outcomes of the commands that were given up are known, with a version of the catalog that shows them. */
+    public CompletableFuture<Long> outcomes() {
+        return requests.outcomes(_ -> true);
+    }
+
+    /** As {@link #outcomes}, of those that change what this table or view is. */
+    public CompletableFuture<Long> outcomesFor(String relation) {
+        return requests.outcomes(change -> switch (change.getChangeCase()) {
+            case DROP_TABLE -> change.getDropTable().equals(relation);
+            case DROP_TABLE_AND_VIEWS -> change.getDropTableAndViews().equals(relation);
+            case TRUNCATE_TABLE -> change.getTruncateTable().equals(relation);
+            case ADD_COLUMN -> change.getAddColumn().getTable().equals(relation);
+            case ALTER_TABLE -> change.getAlterTable().getTable().equals(relation);
+            case RENAME -> change.getRename().getName().equals(relation);
+            case CREATE_VIEW -> change.getCreateView().getView().getName().equals(relation);
+            case DROP_VIEWS -> change.getDropViews().getNamesList().contains(relation);
+            default -> false;
+        });
     }
 
     /** Fails with 42P07 if the name is taken. The keys say where the first tablets and sample shards meet. */
@@ -81,7 +116,8 @@ public final class ControlClient {
     }
 
     public CompletableFuture<String> finishRestore(FinishRestore restore) {
-        return change(CatalogChange.newBuilder().setFinishRestore(restore));
+        return change(
+                CatalogChange.newBuilder().setFinishRestore(restore.toBuilder().setCountsOnce(true)));
     }
 
     /** Fails with 42P01 if there is no such table, as do all the calls that name one. */
@@ -147,8 +183,8 @@ public final class ControlClient {
     }
 
     /** Fails with 42704 if there is no such role, as does {@link #dropRole}. */
-    public CompletableFuture<String> alterRole(SqlRole role) {
-        return change(CatalogChange.newBuilder().setAlterRole(role));
+    public CompletableFuture<String> editRole(EditRole edit) {
+        return change(CatalogChange.newBuilder().setEditRole(edit));
     }
 
     public CompletableFuture<String> dropRole(String name) {
@@ -175,7 +211,7 @@ public final class ControlClient {
                         MergeKeys.Builder keys = MergeKeys.newBuilder()
                                 .setTableId(tableId)
                                 .setKeys(found.getRoutes(0).getKeys());
-                        operate(OperationRequest.newBuilder().setMergeTablets(keys), result);
+                        requests.send(OperationRequest.newBuilder().setMergeTablets(keys), result);
                     } else {
                         result.completeExceptionally(failure);
                     }
@@ -244,46 +280,15 @@ public final class ControlClient {
     }
 
     private CompletableFuture<String> change(CatalogChange.Builder change) {
+        if (issuer != null) {
+            change.setIssuer(issuer);
+        }
         return operate(OperationRequest.newBuilder().setChangeCatalog(change));
     }
 
-    private CompletableFuture<String> operate(OperationRequest.Builder request) {
+    CompletableFuture<String> operate(OperationRequest.Builder request) {
         CompletableFuture<String> result = new CompletableFuture<>();
-        operate(request, result);
+        requests.send(request, result);
         return result;
-    }
-
-    private void operate(OperationRequest.Builder request, CompletableFuture<String> result) {
-        environment.loop().execute(() -> {
-            request.setRequestId(environment.random().nextLong())
-                    .setCatalogVersion(cluster.catalog().version())
-                    .setReachedMicros(
-                            Math.max(request.getReachedMicros(), cluster.clock().lowerBoundMicros()));
-            repeat(request.build(), result);
-        });
-    }
-
-    private void repeat(OperationRequest request, CompletableFuture<String> result) {
-        controllers
-                .call(ControlMethods.OPERATE, request, ATTEMPT_TIMEOUT, TIMEOUT)
-                .thenCompose(response -> response.getDone() && (request.hasChangeCatalog() || request.hasRecoverTable())
-                        ? cluster.refreshCatalog().thenApply(_ -> response)
-                        : CompletableFuture.<OperationResponse>completedFuture(response))
-                .whenComplete((response, failure) -> {
-                    if (failure != null) {
-                        result.completeExceptionally(explain(MinitableException.from(failure)));
-                    } else if (response.getDone()) {
-                        result.complete(response.getDetail());
-                    } else if (!result.isDone()) {
-                        repeat(request.toBuilder().setBegun(true).build(), result);
-                    }
-                });
-    }
-
-    private static MinitableException explain(MinitableException error) {
-        return error.is(SqlState.UNAVAILABLE)
-                ? SqlState.OUTCOME_UNKNOWN.error(
-                        "the command may or may not have been carried out: " + error.getMessage())
-                : error;
     }
 }

@@ -1,6 +1,5 @@
 package io.minitable.control;
 
-import com.google.protobuf.MessageLite;
 import io.minitable.control.shard.ShardPlanner;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
@@ -11,16 +10,14 @@ import io.minitable.protocol.AuditReply;
 import io.minitable.protocol.AuditRequest;
 import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.NodeRef;
-import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.SplitAtKey;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.Method;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
-import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.rpc.methods.ShardMethods;
@@ -38,7 +35,7 @@ public final class SampleClient {
 
     private final Environment environment;
     private final Cluster cluster;
-    private final ControllerChannel controllers;
+    private final ControlClient commands;
     private final WatermarkReader watermarks;
 
     /**
@@ -49,10 +46,10 @@ public final class SampleClient {
      */
     public record Audited(Rate rate, long watermark, long rowsChecked, long mismatches) {}
 
-    public SampleClient(Environment environment, Cluster cluster) {
+    public SampleClient(Environment environment, Cluster cluster, ControlClient commands) {
         this.environment = environment;
         this.cluster = cluster;
-        this.controllers = new ControllerChannel(environment, cluster);
+        this.commands = commands;
         this.watermarks = new WatermarkReader(environment, cluster);
     }
 
@@ -62,26 +59,14 @@ public final class SampleClient {
                 .setTable(table)
                 .setKey(key.toByteString())
                 .build();
-        return reshape(ShardMethods.SPLIT, request);
+        return commands.operate(OperationRequest.newBuilder().setSplitShard(request));
     }
 
     /** Merges the shard that holds the key into the one before it, which takes as long as a split. */
     public CompletableFuture<String> mergeShard(Catalog.Table table, Key key) {
         ShardDescriptor shard = ShardPlanner.servingAt(table.descriptor().getShardsList(), key);
-        return reshape(
-                ShardMethods.MERGE,
-                MergeKeys.newBuilder()
-                        .setTableId(table.id())
-                        .setKeys(shard.getKeys())
-                        .build());
-    }
-
-    private <Q extends MessageLite> CompletableFuture<String> reshape(Method<Q, OperationResponse> method, Q request) {
-        CompletableFuture<String> result = new CompletableFuture<>();
-        return settle(
-                result,
-                repeat(() -> controllers.call(method, request, TIMEOUT), done -> done.getDone(), result)
-                        .thenCompose(response -> cluster.refreshCatalog().thenApply(_ -> response.getDetail())));
+        return commands.operate(OperationRequest.newBuilder()
+                .setMergeShards(MergeKeys.newBuilder().setTableId(table.id()).setKeys(shard.getKeys())));
     }
 
     /**

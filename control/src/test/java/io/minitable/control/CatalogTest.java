@@ -10,6 +10,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.EditRole;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
@@ -207,11 +208,16 @@ class CatalogTest {
                 .setKind(SqlRole.Kind.ADMIN)
                 .setScramVerifier("second")
                 .build();
+        EditRole edit = EditRole.newBuilder()
+                .setName("ada")
+                .setKind(SqlRole.Kind.ADMIN)
+                .setScramVerifier("second")
+                .build();
 
-        cluster.assertRefused(client.alterRole(ada), SqlState.UNDEFINED_OBJECT);
+        cluster.assertRefused(client.editRole(edit), SqlState.UNDEFINED_OBJECT);
         cluster.await(client.createRole(ada));
         cluster.assertRefused(client.createRole(ada), SqlState.DUPLICATE_OBJECT);
-        cluster.await(client.alterRole(altered));
+        cluster.await(client.editRole(edit));
         assertThat(cluster.gateway.agent.catalog().state().getRolesList()).containsExactly(altered);
 
         cluster.await(client.dropRole("ada"));

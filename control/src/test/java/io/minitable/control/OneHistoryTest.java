@@ -181,7 +181,8 @@ class OneHistoryTest {
         loseMajority(tablet);
         cluster.world
                 .network()
-                .hold(packet -> packet.method().equals(ControlMethods.READ_CATALOG)
+                .hold(packet -> List.of(ControlMethods.READ_CATALOG, ControlMethods.WITNESS_CATALOG)
+                                .contains(packet.method())
                         && (packet.from().equals("late") || packet.to().equals("late")));
 
         CompletableFuture<String> force = client.forceTablet(tablet.getRoute().getTabletId(), false);

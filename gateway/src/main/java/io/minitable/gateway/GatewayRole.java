@@ -48,12 +48,13 @@ public final class GatewayRole implements Role {
         Gateways gateways = new Gateways(environment, cluster);
         OpenSessions open = new OpenSessions(environment, gateways);
         RecentHistograms.serve(environment);
+        Controllers controllers = new Controllers(environment, cluster);
         Services services = new Services(
                 cluster,
-                new Controllers(environment, cluster),
+                controllers,
                 client,
                 new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill")),
-                new Backups(environment, cluster, client, gateways),
+                new Backups(environment, cluster, controllers.commands(), client, gateways),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
                         settings.bytes("gateway.write_spool_disk", 16L << 30),

@@ -2,6 +2,7 @@ package io.minitable.simulation;
 
 import io.minitable.protocol.CatalogState;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
@@ -52,6 +53,11 @@ public final class FixedCluster implements Cluster, ClusterClock {
     @Override
     public CompletableFuture<Catalog> refreshCatalog() {
         return CompletableFuture.completedFuture(catalog);
+    }
+
+    @Override
+    public CompletableFuture<Void> catalogVouchedFor() {
+        return Futures.done();
     }
 
     @Override

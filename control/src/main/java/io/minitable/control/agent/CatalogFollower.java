@@ -34,6 +34,7 @@ final class CatalogFollower {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
 
+    private final long nodeId;
     private final Loop loop;
     private final ControllerChannel controllers;
     private final List<Consumer<Catalog>> subscribers = new ArrayList<>();
@@ -47,7 +48,9 @@ final class CatalogFollower {
     private boolean reading;
     private @Nullable CompletableFuture<Catalog> nextRead;
 
-    CatalogFollower(Loop loop, ControllerChannel controllers, NodeMemory memory, Worker disk) throws IOException {
+    CatalogFollower(long nodeId, Loop loop, ControllerChannel controllers, NodeMemory memory, Worker disk)
+            throws IOException {
+        this.nodeId = nodeId;
         this.memory = memory;
         this.disk = disk;
         this.remembered = memory.catalog();
@@ -121,14 +124,15 @@ final class CatalogFollower {
                         loop.schedule(failure == null ? Duration.ZERO : PAUSE_AFTER_FAILURE, () -> poll(generation)));
     }
 
-    private ReadCatalogRequest request(boolean wait) {
+    ReadCatalogRequest request(boolean wait) {
         return ReadCatalogRequest.newBuilder()
                 .setKnownVersion(current.version())
                 .setWait(wait)
+                .setNodeId(nodeId)
                 .build();
     }
 
-    private Catalog accept(ReadCatalogResponse response) {
+    Catalog accept(ReadCatalogResponse response) {
         if (response.getClusterId() != clusterId) {
             throw new NoAnswerException("the controllers", "they have not accepted this node", false);
         }

@@ -5,12 +5,15 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ReadCatalogRequest;
+import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -54,6 +57,7 @@ public final class NodeAgent implements Cluster, Role {
     private final ControllerChannel controllers;
     private final NodeClock clock;
     private final CatalogFollower catalog;
+    private final CatalogLease lease;
     private final Counter failedHeartbeats;
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
@@ -72,7 +76,8 @@ public final class NodeAgent implements Cluster, Role {
         this.disk = environment.newWorker("node-memory", 1);
         this.clusterId = memory.clusterId();
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
-        this.catalog = new CatalogFollower(environment.loop(), controllers, memory, disk);
+        this.catalog = new CatalogFollower(environment.self().getId(), environment.loop(), controllers, memory, disk);
+        this.lease = new CatalogLease(environment, catalog);
         this.clock = new NodeClock(environment);
         this.failedHeartbeats = Counter.builder("minitable.node.heartbeats.failed")
                 .description("Heartbeats that no leader of the controllers accepted")
@@ -97,10 +102,27 @@ public final class NodeAgent implements Cluster, Role {
             NodeAgent agent = new NodeAgent(environment, controllerAddresses, roles, memory);
             environment.loop().execute(agent::sendHeartbeat);
             environment.loop().execute(agent::lookAside);
+            if (roles.contains(NodeRole.GATEWAY)) {
+                environment.loop().execute(agent.lease::keepRenewing);
+            }
+            if (roles.contains(NodeRole.TABLET)) {
+                environment.rpc().serve(ControlMethods.WITNESS_CATALOG, agent::testify);
+            }
             return agent;
         } catch (IOException unreadable) {
             throw new UncheckedIOException(unreadable);
         }
+    }
+
+    /** A catalog from before a restart will do: it has all that this node has confirmed. */
+    private CompletableFuture<ReadCatalogResponse> testify(ReadCatalogRequest request) {
+        CatalogState last = catalog.remembered();
+        if (last.getVersion() == 0) {
+            throw SqlState.UNAVAILABLE.error("this server has had no catalog yet");
+        }
+        ReadCatalogResponse.Builder response = ReadCatalogResponse.newBuilder().setClusterId(clusterId);
+        return CompletableFuture.completedFuture(
+                (last.getVersion() > request.getKnownVersion() ? response.setCatalog(last) : response).build());
     }
 
     private void lookAside() {
@@ -185,6 +207,7 @@ public final class NodeAgent implements Cluster, Role {
     private void accept(HeartbeatResponse response, long sentNanos) {
         clock.observe(response.getClock(), sentNanos);
         catalog.follow(clusterId, response.getCatalogVersion());
+        lease.setWitnesses(response.getWitnesses());
         if (!lastComplaint.isEmpty()) {
             LOG.info("The controllers answer");
             lastComplaint = "";
@@ -235,6 +258,11 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public CompletableFuture<Catalog> refreshCatalog() {
         return environment.loop().submit(catalog::refresh);
+    }
+
+    @Override
+    public CompletableFuture<Void> catalogVouchedFor() {
+        return lease.held();
     }
 
     @Override

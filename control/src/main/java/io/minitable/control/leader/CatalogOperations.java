@@ -6,14 +6,13 @@ import io.minitable.control.placement.TablePlacer;
 import io.minitable.control.placement.Tablet;
 import io.minitable.control.state.SplitKeys;
 import io.minitable.control.state.TableTablets;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CreateTable;
-import io.minitable.protocol.NodeDescription;
-import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
@@ -28,8 +27,9 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Checks and commits changes to the catalog, and waits for the tablets that they start or seal. */
@@ -45,6 +45,12 @@ final class CatalogOperations {
     /** A truncated table's samples are empty, so they are ready again in a moment unless sample servers are down. */
     private static final Duration SAMPLE_PATIENCE = Duration.ofSeconds(5);
 
+    /** How long a new table waits for the end of one that is being dropped under its name. */
+    private static final Duration SEAL_PATIENCE = Duration.ofSeconds(10);
+
+    private static final String UNSEALED_HINT =
+            "The controllers keep trying. Bring the tablet's servers back, or call minitable.force_tablet.";
+
     private static final int MAX_WAITING_REQUESTS = 1_024;
 
     private final Term term;
@@ -52,28 +58,50 @@ final class CatalogOperations {
     private final TabletTracker tablets;
     private final PlacementDriver placement;
     private final TableLifecycle lifecycle;
+    private final CatalogSpread spread;
     private final Set<Long> placing = new HashSet<>();
-    private final SequencedMap<Long, Long> waitingSinceNanos = new LinkedHashMap<>();
+    private final ByRequest<Long> arrivalNanos = new ByRequest<>();
+    private final ByRequest<Wait> waits = new ByRequest<>();
 
     CatalogOperations(
-            Term term, NodeTracker nodes, TabletTracker tablets, PlacementDriver placement, TableLifecycle lifecycle) {
+            Term term,
+            NodeTracker nodes,
+            TabletTracker tablets,
+            PlacementDriver placement,
+            TableLifecycle lifecycle,
+            CatalogSpread spread) {
         this.term = term;
         this.nodes = nodes;
         this.tablets = tablets;
         this.placement = placement;
         this.lifecycle = lifecycle;
+        this.spread = spread;
+    }
+
+    /** Since when a request that was applied has been waiting, and for which version to spread. */
+    private record Wait(long sinceNanos, long catalogVersion) {}
+
+    /** A value for each of the latest requests. */
+    private static final class ByRequest<V> {
+        private final SequencedMap<Long, V> values = new LinkedHashMap<>();
+
+        V of(long requestId, Supplier<V> first) {
+            V value = values.computeIfAbsent(requestId, _ -> first.get());
+            if (values.size() > MAX_WAITING_REQUESTS) {
+                values.pollFirstEntry();
+            }
+            return value;
+        }
     }
 
     CompletableFuture<Operation> begin(long requestId, CatalogChange change) {
         Optional<ControlResult> earlier = term.state().resultOf(requestId);
         if (earlier.isPresent()) {
-            if (earlier.get().hasFailure()) {
-                throw Messages.error(earlier.get().getFailure());
-            }
-            return Operation.of(() -> progress(requestId, change, earlier.get().getId()));
+            return Operation.of(afterLog(requestId, change, earlier.get()));
         }
         ControlCommand.ChangeCatalog.Builder command = ControlCommand.ChangeCatalog.newBuilder()
                 .setRequestId(requestId)
+                .setSealFully(true)
                 .setChange(change);
         if (change.hasAddColumn()) {
             // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.
@@ -86,7 +114,9 @@ final class CatalogOperations {
         }
         if (freesName(change)) {
             requireGatewaysUp();
+            requireInTouch(requestId);
         }
+        takenName(change).ifPresent(name -> requireOutOfUse(requestId, name));
         if (!change.hasCreateTable()) {
             return commit(command);
         }
@@ -106,7 +136,80 @@ final class CatalogOperations {
     private CompletableFuture<Operation> commit(ControlCommand.ChangeCatalog.Builder command) {
         return term.log()
                 .propose(ControlCommand.newBuilder().setChangeCatalog(command))
-                .thenApply(result -> () -> progress(command.getRequestId(), command.getChange(), result.getId()));
+                .exceptionally(failure -> term.state()
+                        .resultOf(command.getRequestId())
+                        .orElseThrow(() -> MinitableException.from(failure)))
+                .thenApply(result -> afterLog(command.getRequestId(), command.getChange(), result));
+    }
+
+    /** A drop that finds nothing may repeat one that ended with 40003, so it says so only once that one has taken full effect. */
+    private Operation afterLog(long requestId, CatalogChange change, ControlResult result) {
+        if (!result.hasFailure()) {
+            return () -> progress(requestId, change, result.getId());
+        }
+        MinitableException failure = Messages.error(result.getFailure());
+        String table = change.hasDropTable() ? change.getDropTable() : change.getDropTableAndViews();
+        boolean foundNothing = change.hasDropRole()
+                ? failure.is(SqlState.UNDEFINED_OBJECT)
+                : !table.isEmpty() && failure.is(SqlState.UNDEFINED_TABLE);
+        if (!foundNothing) {
+            throw failure;
+        }
+        long retiredId = term.directory().retiredAs(table).map(TableTablets::id).orElse(0L);
+        return () -> {
+            OperationResponse response = progress(requestId, change, retiredId);
+            if (response.getDone()) {
+                throw failure;
+            }
+            return response;
+        };
+    }
+
+    /** The name that the change gives to a table or a view, if it may have meant something else before. */
+    private static Optional<String> takenName(CatalogChange change) {
+        return switch (change.getChangeCase()) {
+            case CREATE_TABLE -> Optional.of(change.getCreateTable().getName());
+            case CREATE_VIEW -> Optional.of(change.getCreateView().getView().getName());
+            case RENAME -> Optional.of(change.getRename().getNewName());
+            default -> Optional.empty();
+        };
+    }
+
+    /** Nobody may still be able to write to what the name used to mean. */
+    private void requireOutOfUse(long requestId, String name) {
+        Catalog catalog = term.state().catalog();
+        if (catalog.table(name).isPresent() || catalog.views().named(name).isPresent()) {
+            return;
+        }
+        term.directory()
+                .retiredAs(name)
+                .flatMap(term.directory()::oldestUnsealed)
+                .ifPresent(old -> {
+                    if (term.nowNanos() - arrivalNanos.of(requestId, term::nowNanos) < SEAL_PATIENCE.toNanos()) {
+                        throw term.tryAgain();
+                    }
+                    throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                            "\"" + name + "\" is still being dropped: " + describeUnsealed(old), UNSEALED_HINT);
+                });
+        refuseFor(spread.strandedBefore(spread.lastChangeOfMeaning()));
+    }
+
+    /** A gateway that was cut off a moment ago still counts as up, so those that matter have to be heard once more. */
+    private void requireInTouch(long requestId) {
+        refuseFor(spread.misledGateways(id -> !nodes.isUp(id)));
+        long sinceNanos = arrivalNanos.of(requestId, term::nowNanos);
+        if (!spread.misledGateways(id -> !nodes.wasHeardSince(id, sinceNanos)).isEmpty()) {
+            throw term.tryAgain();
+        }
+    }
+
+    private static void refuseFor(List<NodeRef> gateways) {
+        if (!gateways.isEmpty()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "gateway \"" + gateways.getFirst().getName()
+                            + "\" is down or cut off, as are tablet servers with which it could go on using the old name",
+                    "Bring them back, or make sure that the gateway is stopped and pass it to minitable.drain_node.");
+        }
     }
 
     /** If the controllers have forgotten a column, the table's servers remind them before a new one takes its place. */
@@ -201,92 +304,74 @@ final class CatalogOperations {
                 shards);
     }
 
-    /** A gateway finds out by itself that a name is new, but not that one has gone or means something else. */
-    private static boolean changesNames(CatalogChange change) {
-        return change.hasAlterTable()
-                || change.hasRename()
-                || change.hasDropViews()
-                || change.getCreateView().getReplace();
-    }
-
-    /** The caller reads the catalog itself, so a lone gateway is not waited for. */
-    private OperationResponse awaitNodes(long requestId, CatalogChange change) {
-        long version = term.state().catalog().state().getViewsVersion();
-        for (Catalog.Table table : term.state().catalog().tables()) {
-            version = Math.max(version, table.descriptor().getAlteredVersion());
-        }
-        // Tablet servers refuse a Java client's values for a dropped column.
-        if (change.hasAlterTable()
-                && unaware(NodeRole.TABLET, version).stream().anyMatch(node -> nodes.isUp(node.getId()))
-                && isWithin(PATIENCE, requestId)) {
-            return Operation.waiting("not every tablet server has confirmed the change");
-        }
-        if (change.hasAlterTable() && freesName(change)) {
-            requireTabletsAware(change.getAlterTable().getTable(), version);
-        }
-        List<NodeRef> behind = unaware(NodeRole.GATEWAY, version);
-        if (behind.isEmpty() || nodes.servers(NodeRole.GATEWAY).size() == 1) {
+    private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
+        if (change.hasCreateSample() || change.hasDropSample()) {
             return Operation.done();
         }
-        String detail = "not every gateway has confirmed the change: "
-                + behind.stream().map(NodeRef::getName).collect(Collectors.joining(", "));
-        if (behind.stream().anyMatch(node -> nodes.isUp(node.getId())) && isWithin(PATIENCE, requestId)) {
-            return Operation.waiting(detail);
+        OperationResponse ofTablets = change.hasAlterTable()
+                ? awaitTabletServers(requestId, change)
+                : awaitTablets(requestId, change, tableId);
+        // Both are looked at each time, so that the two waits overlap.
+        OperationResponse ofGateways = awaitGateways(requestId, freesName(change));
+        if (!ofTablets.getDone()
+                || (ofGateways.getDone() && !ofTablets.getDetail().isEmpty())) {
+            return ofTablets;
         }
-        List<Long> undrained =
-                usableServers(NodeRole.GATEWAY).stream().map(Server::id).toList();
-        if (freesName(change) && behind.stream().map(NodeRef::getId).anyMatch(undrained::contains)) {
-            throw SqlState.OUTCOME_UNKNOWN.error(
-                    "the old name is gone, but " + detail,
-                    "Do not use the name again until that gateway is back in touch, or stopped.");
-        }
-        return Operation.done(detail);
+        return ofGateways;
     }
 
-    /** A majority that is cut off together with a Java client would go on taking its values for a dropped column. */
-    private void requireTabletsAware(String tableName, long catalogVersion) {
-        List<Long> behind = NodeTracker.ids(unaware(NodeRole.TABLET, catalogVersion));
-        term
-                .state()
+    OperationResponse awaitGateways(long requestId) {
+        return awaitGateways(requestId, false);
+    }
+
+    private OperationResponse awaitGateways(long requestId, boolean freesName) {
+        long version = waitOf(requestId).catalogVersion();
+        List<NodeRef> behind = spread.gatewaysBehind(version);
+        String detail = "not every gateway has confirmed the change: " + String.join(", ", TabletChanges.names(behind));
+        List<Long> undrained = NodeTracker.ids(behind).stream()
+                .filter(id -> !spread.isDrained(id))
+                .toList();
+        boolean needsTheirWord = freesName && !undrained.isEmpty();
+        if (spread.hasSpread(version) && !needsTheirWord) {
+            return Operation.done(freesName && !behind.isEmpty() ? detail : "");
+        }
+        if (isWithin(PATIENCE, requestId)
+                && (!needsTheirWord || undrained.stream().anyMatch(nodes::isUp))) {
+            return Operation.waiting(detail);
+        }
+        throw SqlState.OUTCOME_UNKNOWN.error(
+                (freesName ? "the old name is gone, but " : "the catalog was changed, but ") + detail,
+                "Bring that gateway back in touch, or stop it.");
+    }
+
+    /** Tablet servers refuse a Java client's values for a dropped column, unless a majority is cut off together with it. */
+    private OperationResponse awaitTabletServers(long requestId, CatalogChange change) {
+        long version = waitOf(requestId).catalogVersion();
+        LongPredicate isBehind = id -> nodes.catalogVersion(id) < version;
+        if (!spread.present(NodeRole.TABLET, isBehind.and(nodes::isUp)).isEmpty() && isWithin(PATIENCE, requestId)) {
+            return Operation.waiting("not every tablet server has confirmed the change");
+        }
+        term.state()
                 .catalog()
-                .table(tableName)
+                .table(change.getAlterTable().getTable())
+                .filter(_ -> freesName(change))
                 .flatMap(table -> term.directory().table(table.id()))
-                .stream()
-                .flatMap(table -> table.tablets().stream())
-                .map(TabletEntry::getTablet)
-                .filter(tablet -> NodeTracker.ids(tablet.getVotersList()).stream()
-                                .filter(behind::contains)
-                                .count()
-                        > tablet.getVotersCount() / 2)
-                .findFirst()
+                .flatMap(table -> CatalogSpread.withMajorityAmong(table.tablets(), isBehind))
                 .ifPresent(tablet -> {
                     throw SqlState.OUTCOME_UNKNOWN.error(
                             "the old name is gone, but most servers of tablet " + tablet.getTabletId()
                                     + " have not heard",
                             "Do not use the name again until they are back in touch, or stopped.");
                 });
+        return Operation.done();
     }
 
-    private List<NodeRef> unaware(NodeRole role, long catalogVersion) {
-        return nodes.unawareOf(catalogVersion).stream()
-                .map(NodeRecord::getDescription)
-                .filter(node -> node.getRolesList().contains(role))
-                .map(NodeDescription::getNode)
-                .toList();
-    }
-
-    private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
-        if (changesNames(change)) {
-            return awaitNodes(requestId, change);
-        }
+    private OperationResponse awaitTablets(long requestId, CatalogChange change, long tableId) {
         Optional<TableTablets> table = term.directory().table(tableId);
-        Optional<String> unsealed = table.flatMap(found -> found.isRetired()
-                        ? Optional.of(found)
-                        : term.directory().unsealedPredecessor(found))
-                .map(old -> describe(old, entry -> !entry.getTablet().getSealed(), "sealed"));
-        Optional<String> unstarted = table.filter(found -> !found.hasStarted())
-                .map(found -> describe(found, entry -> !entry.getStarted(), "started"));
-        Optional<String> obstacle = unsealed.or(() -> unstarted);
+        Optional<TableTablets> old = table.flatMap(term.directory()::oldestUnsealed);
+        Optional<String> obstacle = old.map(this::describeUnsealed)
+                .or(() -> table.filter(found -> !found.hasStarted())
+                        .map(found -> describe(found, entry -> !entry.getStarted(), "started")));
         if (obstacle.isEmpty()) {
             boolean refilling = term.state().catalog().table(tableId).stream()
                     .flatMap(found -> found.descriptor().getBandsList().stream())
@@ -296,24 +381,25 @@ final class CatalogOperations {
                     : Operation.done();
         }
         if (isWithin(PATIENCE, requestId)) {
-            table.ifPresent(lifecycle::hurry);
-            table.flatMap(term.directory()::unsealedPredecessor).ifPresent(lifecycle::hurry);
+            old.or(() -> table).ifPresent(lifecycle::hurry);
             return Operation.waiting(obstacle.get());
         }
-        if (unsealed.isEmpty() || change.hasCreateTable()) {
+        if (old.isEmpty() || change.hasCreateTable()) {
             return Operation.done(obstacle.get());
         }
-        throw SqlState.OUTCOME_UNKNOWN.error(
-                "the catalog was changed, but " + obstacle.get(),
-                "The controllers keep trying. Bring the tablet's servers back, or call minitable.force_tablet.");
+        throw SqlState.OUTCOME_UNKNOWN.error("the catalog was changed, but " + obstacle.get(), UNSEALED_HINT);
+    }
+
+    private Wait waitOf(long requestId) {
+        return waits.of(requestId, () -> new Wait(term.nowNanos(), spread.lastChangeOfMeaning()));
     }
 
     private boolean isWithin(Duration patience, long requestId) {
-        long sinceNanos = waitingSinceNanos.computeIfAbsent(requestId, _ -> term.nowNanos());
-        if (waitingSinceNanos.size() > MAX_WAITING_REQUESTS) {
-            waitingSinceNanos.pollFirstEntry();
-        }
-        return term.nowNanos() - sinceNanos < patience.toNanos();
+        return term.nowNanos() - waitOf(requestId).sinceNanos() < patience.toNanos();
+    }
+
+    private String describeUnsealed(TableTablets table) {
+        return describe(table, entry -> !entry.getTablet().getSealed(), "sealed");
     }
 
     private String describe(TableTablets table, Predicate<TabletEntry> isPending, String goal) {

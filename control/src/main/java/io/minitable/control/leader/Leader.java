@@ -8,6 +8,8 @@ import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.CheckLeadersResponse;
 import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
 import io.minitable.protocol.Empty;
@@ -27,10 +29,12 @@ import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Worker;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -63,6 +67,8 @@ public final class Leader {
 
     private final Loop.Timer timer;
     private final Timekeeper time;
+    private final Permits permits;
+    private final CatalogSpread spread;
     private boolean closed;
 
     public Leader(Term term, Timeline timeline, Supplier<CompletableFuture<OptionalLong>> agreedDate, Worker planner) {
@@ -70,6 +76,8 @@ public final class Leader {
         time = new Timekeeper(term, timeline, agreedDate);
         TabletCommands commands = new TabletCommands(term);
         nodes = new NodeTracker(term);
+        permits = new Permits(term, time);
+        spread = new CatalogSpread(term, nodes);
         applicants = new Applicants(time.nowMicros());
         tablets = new TabletTracker(term, nodes);
         survey = new Survey(term);
@@ -78,7 +86,7 @@ public final class Leader {
         merges = new TabletMerges(term, nodes, tablets, commands, changes);
         PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes, merges);
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
-        catalogOperations = new CatalogOperations(term, nodes, tablets, placement, lifecycle);
+        catalogOperations = new CatalogOperations(term, nodes, tablets, placement, lifecycle, spread);
         placementOperations = new PlacementOperations(term, survey, nodes, tablets, changes, merges);
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
@@ -176,6 +184,7 @@ public final class Leader {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setAskedAtMicros(nowMicros).build());
         }
+        spread.witnessesFor(request.getNode()).ifPresent(response::setWitnesses);
         return nodes.heardFrom(request)
                 .thenApply(_ -> response.setClock(clockUnderCeiling())
                         .setCatalogVersion(term.state().catalog().version())
@@ -205,6 +214,7 @@ public final class Leader {
     }
 
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {
+        nodes.noteCatalog(request.getNodeId(), request.getKnownVersion());
         return polls.read(request);
     }
 
@@ -245,28 +255,70 @@ public final class Leader {
 
     public CompletableFuture<OperationResponse> operate(OperationRequest request) {
         long endNanos = term.nowNanos() + OPERATION_HOLD.toNanos();
-        return term.log()
-                .barrier()
-                .thenCompose(_ -> begin(request))
-                .thenCompose(operation -> follow(operation, endNanos));
+        return term.log().barrier().thenCompose(_ -> answer(request, endNanos)).thenApply(response -> {
+            boolean applied = term.state()
+                    .resultOf(request.getRequestId())
+                    .filter(result -> !result.hasFailure())
+                    .isPresent();
+            return response.toBuilder()
+                    .setPermit(permits.give())
+                    .setAppliedVersion(applied ? term.state().catalog().version() : 0)
+                    .build();
+        });
     }
 
-    private CompletableFuture<Operation> begin(OperationRequest request) {
+    private CompletableFuture<OperationResponse> answer(OperationRequest request, long endNanos) {
         time.requireRemembered(request.getReachedMicros());
         if (!term.state().catalog().accountsFor(request.getCatalogVersion())) {
             throw term.tryAgain();
         }
+        long requestId = request.getRequestId();
+        Optional<ControlResult> decided = term.state().resultOf(requestId);
+        if (request.hasWithdraw()) {
+            return decided.isPresent() ? CompletableFuture.completedFuture(Operation.done()) : withdraw(requestId);
+        }
+        if (decided.isEmpty() && !permits.isValid(request.getPermit())) {
+            return CompletableFuture.completedFuture(
+                    OperationResponse.newBuilder().setUnpermitted(true).build());
+        }
+        decided.filter(ControlResult::hasFailure)
+                .map(result -> Messages.error(result.getFailure()))
+                .filter(failure -> failure.is(SqlState.QUERY_CANCELED))
+                .ifPresent(withdrawn -> {
+                    throw withdrawn;
+                });
+        return term.state().plugins().stream()
+                .flatMap(plugin -> plugin.operate(request).stream())
+                .findFirst()
+                .orElseGet(() -> begin(request).thenCompose(operation -> follow(operation, endNanos)));
+    }
+
+    /** Whatever the log holds for the request by then, it is decided. */
+    private CompletableFuture<OperationResponse> withdraw(long requestId) {
+        return term.log()
+                .propose(ControlCommand.newBuilder().setWithdrawRequestId(requestId))
+                .handle((_, _) -> term.state()
+                        .resultOf(requestId)
+                        .map(_ -> Operation.done())
+                        .orElseThrow(term::tryAgain));
+    }
+
+    private CompletableFuture<Operation> begin(OperationRequest request) {
+        long requestId = request.getRequestId();
         return switch (request.getOperationCase()) {
-            case CHANGE_CATALOG -> catalogOperations.begin(request.getRequestId(), request.getChangeCatalog());
+            case CHANGE_CATALOG -> catalogOperations.begin(requestId, request.getChangeCatalog());
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
             case MERGE_TABLETS -> Operation.of(() -> merges.merge(request.getMergeTablets()));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));
-            case DRAIN_NODE -> placementOperations.drain(request.getDrainNode(), request.getBegun());
-            case UNDRAIN_NODE -> placementOperations.undrain(request.getUndrainNode());
-            case FORCE_TABLET -> forcedRecovery.begin(request.getRequestId(), request.getForceTablet());
-            case RECOVER_TABLE -> kept.recover(request.getRequestId(), request.getRecoverTable());
-            case DISCARD_TABLE -> kept.discard(request.getRequestId(), request.getDiscardTable());
-            case OPERATION_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");
+            case DRAIN_NODE -> placementOperations.drain(requestId, request.getDrainNode(), request.getBegun());
+            case UNDRAIN_NODE -> placementOperations.undrain(requestId, request.getUndrainNode());
+            case FORCE_TABLET -> forcedRecovery.begin(requestId, request.getForceTablet());
+            case RECOVER_TABLE ->
+                kept.recover(requestId, request.getRecoverTable())
+                        .thenApply(_ -> () -> catalogOperations.awaitGateways(requestId));
+            case DISCARD_TABLE -> kept.discard(requestId, request.getDiscardTable());
+            case SPLIT_SHARD, MERGE_SHARDS, WITHDRAW, OPERATION_NOT_SET ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");
         };
     }
 

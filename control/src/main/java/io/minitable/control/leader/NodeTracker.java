@@ -41,6 +41,7 @@ final class NodeTracker {
     private final Map<Long, Long> lastHeardNanos = new HashMap<>();
     private final Map<Long, TabletServerReport> vitals = new LinkedHashMap<>();
     private final Map<Long, HeartbeatRequest> heartbeats = new LinkedHashMap<>();
+    private final Map<Long, Long> catalogVersions = new HashMap<>();
     private final Set<Long> reportedDown = new HashSet<>();
     private final SlowServers slowServers = new SlowServers();
     private long listeningSinceNanos;
@@ -65,6 +66,7 @@ final class NodeTracker {
         NodeDescription description = heartbeat.getNode();
         heartbeats.put(description.getNode().getId(), heartbeat);
         NodeRef node = description.getNode();
+        noteCatalog(node.getId(), heartbeat.getCatalogVersion());
         if (isRegisteredAs(description)) {
             lastHeardNanos.put(node.getId(), term.nowNanos());
             return Futures.done();
@@ -75,6 +77,22 @@ final class NodeTracker {
                 .propose(ControlCommand.newBuilder().setRegisterNode(description))
                 .thenRun(() -> LOG.info(
                         "Node {} joined at {} as {}", node.getName(), node.getAddress(), description.getRolesList()));
+    }
+
+    /** A node never goes back to an older catalog: after a restart it has none until it is given the newest. */
+    void noteCatalog(long nodeId, long version) {
+        if (term.state().nodes().node(nodeId).isPresent()
+                && term.state().catalog().accountsFor(version)) {
+            catalogVersions.merge(nodeId, version, Math::max);
+        }
+    }
+
+    long catalogVersion(long nodeId) {
+        return catalogVersions.getOrDefault(nodeId, 0L);
+    }
+
+    boolean wasHeardSince(long nodeId, long sinceNanos) {
+        return lastHeardNanos.getOrDefault(nodeId, sinceNanos) - sinceNanos > 0;
     }
 
     private void requireFreeName(NodeRef node) {
@@ -143,6 +161,7 @@ final class NodeTracker {
         lastHeardNanos.remove(nodeId);
         vitals.remove(nodeId);
         heartbeats.remove(nodeId);
+        catalogVersions.remove(nodeId);
         reportedDown.remove(nodeId);
     }
 
@@ -159,10 +178,7 @@ final class NodeTracker {
     List<NodeRecord> unawareOf(long catalogVersion) {
         return term.state().nodes().all().stream()
                 .filter(record -> !record.getReplaced())
-                .filter(record -> heartbeats
-                                .getOrDefault(NodeRegistry.refOf(record).getId(), HeartbeatRequest.getDefaultInstance())
-                                .getCatalogVersion()
-                        < catalogVersion)
+                .filter(record -> catalogVersion(NodeRegistry.refOf(record).getId()) < catalogVersion)
                 .toList();
     }
 

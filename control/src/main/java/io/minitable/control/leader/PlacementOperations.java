@@ -29,6 +29,7 @@ final class PlacementOperations {
     private final TabletTracker tablets;
     private final TabletChanges changes;
     private final TabletMerges merges;
+    private boolean drainProposed;
 
     PlacementOperations(
             Term term,
@@ -137,7 +138,7 @@ final class PlacementOperations {
     }
 
     /** Counts once a call, as a count visits every tablet and a drain takes many calls anyway. */
-    CompletableFuture<Operation> drain(String name, boolean begun) {
+    CompletableFuture<Operation> drain(long requestId, String name, boolean begun) {
         return Census.take(term, survey, tablets).thenCompose(census -> {
             NodeRecord node = term.state().nodes().requireNamed(name);
             long nodeId = NodeRegistry.refOf(node).getId();
@@ -146,33 +147,43 @@ final class PlacementOperations {
                 return Operation.of(() ->
                         left == 0 ? Operation.done() : Operation.waiting(left + " replicas are still on " + name));
             }
-            if (begun) {
+            if (begun || term.state().resultOf(requestId).isPresent()) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                         "node \"" + name + "\" is no longer being drained",
                         "It was undrained meanwhile, or came back with an empty disk.");
             }
-            if (left > 0) {
-                requireOthers(node, NodeRole.TABLET, term.settings().tabletReplicas());
-                requireOthers(node, NodeRole.SAMPLE, 1);
+            // Two drains at once would each count on the other's node.
+            if (drainProposed) {
+                throw term.tryAgain();
             }
-            return setDraining(nodeId, true).thenCompose(_ -> drain(name, true));
+            requireOthers(node, NodeRole.TABLET, term.settings().tabletReplicas(), census);
+            requireOthers(node, NodeRole.SAMPLE, 1, census);
+            drainProposed = true;
+            return setDraining(requestId, nodeId, true)
+                    .whenComplete((_, _) -> drainProposed = false)
+                    .thenCompose(_ -> drain(requestId, name, true));
         });
     }
 
-    CompletableFuture<Operation> undrain(String name) {
+    CompletableFuture<Operation> undrain(long requestId, String name) {
         return setDraining(
+                        requestId,
                         NodeRegistry.refOf(term.state().nodes().requireNamed(name))
                                 .getId(),
                         false)
                 .thenApply(_ -> Operation::done);
     }
 
-    private void requireOthers(NodeRecord node, NodeRole role, int needed) {
+    /** A node that holds nothing is needed too, while another drain has replicas to move. */
+    private void requireOthers(NodeRecord node, NodeRole role, int needed, Census census) {
         NodeRef leaving = NodeRegistry.refOf(node);
+        boolean mustMove = nodes.servers(role).stream()
+                .anyMatch(server -> census.replicasOn(server.id()) > 0
+                        && (server.id() == leaving.getId() || (server.draining() && nodes.isUp(leaving.getId()))));
         long others = nodes.servers(role).stream()
                 .filter(server -> server.id() != leaving.getId() && !server.leaving())
                 .count();
-        if (NodeRegistry.hasRole(node, role) && others < needed) {
+        if (mustMove && NodeRegistry.hasRole(node, role) && others < needed) {
             String kind = role.name().toLowerCase(Locale.ROOT);
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "cannot drain node \"%s\": its replicas need %d other %s servers, and there are %d"
@@ -181,10 +192,11 @@ final class PlacementOperations {
         }
     }
 
-    private CompletableFuture<ControlResult> setDraining(long nodeId, boolean draining) {
+    private CompletableFuture<ControlResult> setDraining(long requestId, long nodeId, boolean draining) {
         return term.log()
                 .propose(ControlCommand.newBuilder()
                         .setSetDraining(ControlCommand.SetDraining.newBuilder()
+                                .setRequestId(requestId)
                                 .setNodeId(nodeId)
                                 .setDraining(draining)));
     }

@@ -50,7 +50,7 @@ final class TableLifecycle {
             succeed(table, entry);
         } else if (!entry.getStarted()) {
             // A write to the new generation must not be followed by a read of the old one.
-            if (!table.isRetired()
+            if ((!table.isRetired() || table.mayHaveClients())
                     && term.directory().unsealedPredecessor(table).isEmpty()) {
                 create(entry.getTablet());
             }

@@ -43,6 +43,7 @@ final class TabletStatus {
 
     private TabletReport report = TabletReport.getDefaultInstance();
     private long reporterId = Tablet.NO_LEADER;
+    private long outrankedId = Tablet.NO_LEADER;
     private double smoothedWritesPerSecond;
     private long reportedNanos;
     private long measuredSinceNanos;
@@ -58,6 +59,7 @@ final class TabletStatus {
         long versionsAhead = newer.getTablet().getVersion() - report.getTablet().getVersion();
         boolean outranked = versionsAhead < 0 || (versionsAhead == 0 && newer.getTerm() < report.getTerm());
         if (outranked && reporterId != Tablet.NO_LEADER) {
+            outrankedId = nodeId;
             return false;
         }
         if (report.hasTablet()
@@ -82,10 +84,15 @@ final class TabletStatus {
         return true;
     }
 
-    void noLongerLedBy(long nodeId) {
-        if (reporterId == nodeId) {
-            reporterId = Tablet.NO_LEADER;
+    /** Returns the node whose report was turned down for that one's, if any. It does not repeat it by itself. */
+    OptionalLong noLongerLedBy(long nodeId) {
+        if (reporterId != nodeId) {
+            return OptionalLong.empty();
         }
+        long rivalId = outrankedId;
+        reporterId = Tablet.NO_LEADER;
+        outrankedId = Tablet.NO_LEADER;
+        return rivalId == Tablet.NO_LEADER ? OptionalLong.empty() : OptionalLong.of(rivalId);
     }
 
     /** The node that last reported it as its leader. */

@@ -93,7 +93,10 @@ final class TabletTracker {
         owingFullReports.remove(nodeId);
         Inventory inventory = inventories.remove(nodeId);
         if (inventory != null) {
-            inventory.replicas().keySet().forEach(tabletId -> status(tabletId).noLongerLedBy(nodeId));
+            inventory
+                    .replicas()
+                    .keySet()
+                    .forEach(tabletId -> status(tabletId).noLongerLedBy(nodeId).ifPresent(owingFullReports::add));
         }
     }
 

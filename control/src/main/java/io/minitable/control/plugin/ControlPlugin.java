@@ -2,7 +2,11 @@ package io.minitable.control.plugin;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.protocol.OperationRequest;
+import io.minitable.protocol.OperationResponse;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A part of the controllers with replicated state or leader's work of its own. Each controller has one instance. */
 public interface ControlPlugin {
@@ -27,6 +31,11 @@ public interface ControlPlugin {
 
     /** Replaces all the replicated state. */
     default void restore(ByteString snapshot) throws InvalidProtocolBufferException {}
+
+    /** Takes an operator's command a step on, if it is one of this plug-in's. Leadership has just been confirmed. */
+    default Optional<CompletableFuture<OperationResponse>> operate(OperationRequest request) {
+        return Optional.empty();
+    }
 
     /** This controller now leads, has applied every earlier command, and keeps the clock. */
     default void lead() {}

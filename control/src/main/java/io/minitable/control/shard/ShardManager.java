@@ -13,6 +13,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.ReplaceShards;
 import io.minitable.protocol.ShardDescriptor;
@@ -23,7 +24,6 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Retention;
-import io.minitable.rpc.methods.ShardMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +62,6 @@ public final class ShardManager implements ControlPlugin {
                 maxShardRows,
                 ControlSettings.mergePatience(context.environment().settings()));
         this.balancing = context.environment().settings().flag("controller.balance", true);
-        context.serve(ShardMethods.SPLIT, request -> context.confirmLeadership().thenCompose(_ -> split(request)));
-        context.serve(ShardMethods.MERGE, request -> context.confirmLeadership().thenCompose(_ -> merge(request)));
         loop.every(INTERVAL, this::round);
     }
 
@@ -88,6 +86,15 @@ public final class ShardManager implements ControlPlugin {
                     editor.put(changed.build());
                 });
         return ByteString.EMPTY;
+    }
+
+    @Override
+    public Optional<CompletableFuture<OperationResponse>> operate(OperationRequest request) {
+        return switch (request.getOperationCase()) {
+            case SPLIT_SHARD -> Optional.of(split(request.getSplitShard()));
+            case MERGE_SHARDS -> Optional.of(merge(request.getMergeShards()));
+            default -> Optional.empty();
+        };
     }
 
     @Override

@@ -9,14 +9,11 @@ import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SampleOfTable;
-import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.cluster.Views;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Applies users' changes to the catalog, and gives each table generation its tablets. */
 final class CatalogChanges {
@@ -24,31 +21,36 @@ final class CatalogChanges {
     private final TabletDirectory directory;
     private final ViewChanges views;
     private final Alterations alterations;
+    private final RoleChanges roles;
 
     CatalogChanges(CatalogStore store, TabletDirectory directory) {
         this.store = store;
         this.directory = directory;
         this.views = new ViewChanges(store);
         this.alterations = new Alterations(store, directory, views);
+        this.roles = new RoleChanges(store);
     }
 
     /** Returns the table generation that was made or dropped, or 0. */
     long apply(ControlCommand.ChangeCatalog command) {
         CatalogChange change = command.getChange();
+        if (change.hasIssuer()) {
+            roles.requireEntitled(change.getIssuer());
+        }
         switch (change.getChangeCase()) {
             case CREATE_TABLE -> {
                 return create(change.getCreateTable(), command);
             }
             case DROP_TABLE -> {
-                return drop(table(change.getDropTable()));
+                return drop(table(change.getDropTable()), command.getSealFully());
             }
             case DROP_TABLE_AND_VIEWS -> {
                 TableDescriptor table = table(change.getDropTableAndViews());
                 views.dropWithReaders(List.of(table.getName()));
-                return drop(table);
+                return drop(table, command.getSealFully());
             }
             case TRUNCATE_TABLE -> {
-                return truncate(table(change.getTruncateTable()));
+                return truncate(table(change.getTruncateTable()), command.getSealFully());
             }
             case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
             case ALTER_TABLE -> alterations.alter(change.getAlterTable());
@@ -57,9 +59,10 @@ final class CatalogChanges {
             case DROP_VIEWS -> views.drop(change.getDropViews());
             case CREATE_SAMPLE -> createSample(change.getCreateSample());
             case DROP_SAMPLE -> dropSample(change.getDropSample());
-            case CREATE_ROLE -> createRole(change.getCreateRole());
-            case ALTER_ROLE -> alterRole(change.getAlterRole());
-            case DROP_ROLE -> store.setRoles(rolesWithout(change.getDropRole()).values());
+            case CREATE_ROLE -> roles.create(change.getCreateRole());
+            case ALTER_ROLE -> roles.replace(change.getAlterRole());
+            case EDIT_ROLE -> roles.edit(change.getEditRole());
+            case DROP_ROLE -> roles.drop(change.getDropRole());
             case FINISH_RESTORE -> Restores.finish(change.getFinishRestore(), store, directory);
             case CHANGE_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown change to the catalog");
         }
@@ -102,15 +105,15 @@ final class CatalogChanges {
         return table.getId();
     }
 
-    private long drop(TableDescriptor table) {
+    private long drop(TableDescriptor table, boolean sealFully) {
         Views.requireUnread("table " + table.getName(), store.catalog().views().readersOf(table.getName()));
         store.remove(table);
-        directory.retire(table.getId());
+        directory.retire(table.getId(), sealFully);
         return table.getId();
     }
 
     /** The new generation keeps the old one's boundaries and servers, since it will probably be filled alike. */
-    private long truncate(TableDescriptor old) {
+    private long truncate(TableDescriptor old, boolean sealFully) {
         TableDescriptor table = SampleBands.withNewShards(
                 old.toBuilder().setId(store.nextId()).clearAbandonedTabletIds().build(), store::nextId);
         TableTablets oldTablets = directory.table(old.getId()).orElseThrow();
@@ -120,7 +123,7 @@ final class CatalogChanges {
             TabletDescriptor tablet = oldTablet.getTablet();
             directory.addUnstarted(tablets, store.nextId(), oldTablets.rangeOf(tablet), tablet.getVotersList(), 1);
         }
-        directory.retire(old.getId());
+        directory.retire(old.getId(), sealFully);
         store.put(SampleBands.rebuilt(table, store::nextId));
         return table.getId();
     }
@@ -131,35 +134,5 @@ final class CatalogChanges {
 
     private void dropSample(SampleOfTable sample) {
         store.put(SampleBands.withoutRate(table(sample.getTable()), Rate.parse(sample.getRate())));
-    }
-
-    private void createRole(SqlRole role) {
-        Map<String, SqlRole> roles = roles();
-        if (roles.putIfAbsent(role.getName(), role) != null) {
-            throw SqlState.DUPLICATE_OBJECT.error("role \"" + role.getName() + "\" already exists");
-        }
-        store.requireRoomFor(role);
-        store.setRoles(roles.values());
-    }
-
-    private void alterRole(SqlRole role) {
-        Map<String, SqlRole> roles = rolesWithout(role.getName());
-        roles.put(role.getName(), role);
-        store.requireRoomFor(role);
-        store.setRoles(roles.values());
-    }
-
-    private Map<String, SqlRole> rolesWithout(String name) {
-        Map<String, SqlRole> roles = roles();
-        if (roles.remove(name) == null) {
-            throw SqlState.UNDEFINED_OBJECT.error("role \"" + name + "\" does not exist");
-        }
-        return roles;
-    }
-
-    private Map<String, SqlRole> roles() {
-        Map<String, SqlRole> byName = new TreeMap<>();
-        store.catalog().state().getRolesList().forEach(role -> byName.put(role.getName(), role));
-        return byName;
     }
 }

@@ -94,7 +94,8 @@ final class CatalogStore implements CatalogEditor {
 
     void remove(TableDescriptor table) {
         publish(catalog.state().toBuilder()
-                .removeTables(catalog.state().getTablesList().indexOf(table)));
+                .removeTables(catalog.state().getTablesList().indexOf(table))
+                .setRemovedVersion(nextVersion()));
     }
 
     void setRoles(Collection<SqlRole> roles) {
@@ -132,7 +133,11 @@ final class CatalogStore implements CatalogEditor {
     }
 
     void requireRoomFor(MessageLite addition) {
-        if (catalog.state().getSerializedSize() + addition.getSerializedSize() > MAX_CATALOG_BYTES) {
+        requireRoomFor(addition, 0);
+    }
+
+    void requireRoomFor(MessageLite addition, int replacedBytes) {
+        if (catalog.state().getSerializedSize() - replacedBytes + addition.getSerializedSize() > MAX_CATALOG_BYTES) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "the catalog would exceed its limit of " + (MAX_CATALOG_BYTES >> 20) + " MiB",
                     "Drop the tables, views and roles that are no longer needed.");

@@ -109,12 +109,19 @@ public final class ControlState {
         return Optional.ofNullable(requests.get(requestId));
     }
 
+    /** The request that was decided last, or 0. */
+    public long lastRequestId() {
+        return requests.isEmpty() ? 0 : requests.lastEntry().getKey();
+    }
+
     public ControlResult apply(ControlCommand command) throws InvalidProtocolBufferException {
         requireKnownFormat(command.getFormatVersion());
         long requestId = switch (command.getCommandCase()) {
             case FORCE_TABLET -> command.getForceTablet().getRequestId();
             case RESTORE_TABLE -> command.getRestoreTable().getRequestId();
             case DISCARD_TABLE -> command.getDiscardTable().getRequestId();
+            case SET_DRAINING -> command.getSetDraining().getRequestId();
+            case WITHDRAW_REQUEST_ID -> command.getWithdrawRequestId();
             default -> command.getChangeCatalog().getRequestId();
         };
         ControlResult earlier = requests.get(requestId);
@@ -162,6 +169,7 @@ public final class ControlState {
             case RECALL -> forgotten.recall(new Catalog(command.getRecall()));
             case RESTORE_TABLE -> result.setId(forgotten.restore(command.getRestoreTable()));
             case DISCARD_TABLE -> forgotten.discard(command.getDiscardTable().getTableId());
+            case WITHDRAW_REQUEST_ID -> throw SqlState.QUERY_CANCELED.error("the command was withdrawn");
             case COMMAND_NOT_SET -> throw new IllegalStateException("a command of a later version of Minitable");
         }
     }

@@ -53,7 +53,7 @@ public final class Restores {
         CatalogState definitions = restore.getDefinitions();
         requireRoom(store.catalog(), restore);
         relationNames(definitions).forEach(store::requireFreeName);
-        store.requireRoomFor(definitions);
+        store.requireRoomFor(definitions, restore.getCountsOnce() ? stagedBytes(restore, store.catalog()) : 0);
         List<TableDescriptor> tables = new ArrayList<>();
         for (TableDescriptor saved : definitions.getTablesList()) {
             var _ = SampleBands.rebuilt(saved, () -> 0);
@@ -74,6 +74,15 @@ public final class Restores {
         Stream.concat(store.catalog().state().getRolesList().stream(), definitions.getRolesList().stream())
                 .forEach(role -> roles.putIfAbsent(role.getName(), role));
         store.setRoles(roles.values());
+    }
+
+    /** The staged tables give way to the definitions, all but their shards. */
+    private static int stagedBytes(FinishRestore restore, Catalog catalog) {
+        return restore.getTableIdsList().stream()
+                .flatMap(id -> catalog.table(id).stream())
+                .mapToInt(staged ->
+                        staged.descriptor().toBuilder().clearShards().build().getSerializedSize())
+                .sum();
     }
 
     private static TableDescriptor inPlaceOf(long stagedId, TableDescriptor saved, Catalog catalog) {

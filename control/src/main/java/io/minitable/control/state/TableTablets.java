@@ -36,6 +36,7 @@ public final class TableTablets {
     String name;
     long predecessorId;
     boolean retired;
+    boolean sealFully;
 
     TableTablets(long id, String name, long predecessorId) {
         this.id = id;
@@ -139,10 +140,16 @@ public final class TableTablets {
         return tablet.getKeys().toBuilder().setEnd(next.toByteString()).build();
     }
 
-    /** Whether no key can be written any more. A new tablet that never started was never given to a client. */
+    /** Whether a client may have a route to one of its tablets, which can redirect it to any other, started or not. */
+    public boolean mayHaveClients() {
+        return !abandoned.isEmpty() || byStart.values().stream().anyMatch(TabletEntry::getStarted);
+    }
+
+    /** Whether no key can be written any more. */
     boolean isSealed() {
+        boolean countsUnstarted = sealFully && mayHaveClients();
         return byStart.values().stream()
-                .allMatch(entry -> (!entry.getStarted() && entry.getPredecessorId() == 0)
+                .allMatch(entry -> (!countsUnstarted && !entry.getStarted() && entry.getPredecessorId() == 0)
                         || (entry.getTablet().getSealed()
                                 && entry.getTablet().getKeys().equals(rangeOf(entry.getTablet()))));
     }
@@ -156,6 +163,7 @@ public final class TableTablets {
                 .setTableId(id)
                 .setName(name)
                 .setRetired(retired)
+                .setSealFully(sealFully)
                 .setPredecessorId(predecessorId)
                 .addAllTablets(byStart.values())
                 .addAllAbandonedTabletIds(abandoned.keySet())

@@ -13,6 +13,7 @@ import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,22 @@ public final class TabletDirectory {
     /** The earlier generation that has to be sealed before this one's tablets may start. */
     public Optional<TableTablets> unsealedPredecessor(TableTablets table) {
         return table(table.predecessorId);
+    }
+
+    /** The first of this generation and those before it that is retired, and so has yet to be sealed. */
+    public Optional<TableTablets> oldestUnsealed(TableTablets table) {
+        TableTablets oldest = table;
+        while (tables.containsKey(oldest.predecessorId)) {
+            oldest = unsealedPredecessor(oldest).orElseThrow();
+        }
+        return Optional.of(oldest).filter(TableTablets::isRetired);
+    }
+
+    /** A generation that was dropped or truncated under this name, and may still take writes. */
+    public Optional<TableTablets> retiredAs(String name) {
+        return tables.values().stream()
+                .filter(table -> table.retired && table.name.equals(name))
+                .max(Comparator.comparingLong(TableTablets::id));
     }
 
     /** Whether recording this report would change anything. */
@@ -214,8 +231,10 @@ public final class TabletDirectory {
         table(tableId).orElseThrow().name = name;
     }
 
-    void retire(long tableId) {
-        table(tableId).orElseThrow().retired = true;
+    void retire(long tableId, boolean sealFully) {
+        TableTablets table = table(tableId).orElseThrow();
+        table.retired = true;
+        table.sealFully = sealFully;
         forgetSealedTables();
     }
 
@@ -314,9 +333,11 @@ public final class TabletDirectory {
 
     private void forgetSealedTables() {
         for (TableTablets table : List.copyOf(tables.values())) {
-            if (table.retired && table.isSealed()) {
+            if (table.retired
+                    && table.isSealed()
+                    && !(table.sealFully && unsealedPredecessor(table).isPresent())) {
                 forget(table.id());
-                // It may have been waiting for a predecessor itself, and its successor has to go on waiting.
+                // In an older log it may have been waiting for a predecessor, for which its successor has to wait.
                 tables.values().stream()
                         .filter(successor -> successor.predecessorId == table.id())
                         .forEach(successor -> successor.predecessorId = table.predecessorId);
@@ -334,6 +355,7 @@ public final class TabletDirectory {
         for (TablePlacement placement : saved) {
             TableTablets table = add(placement.getTableId(), placement.getName(), placement.getPredecessorId());
             table.retired = placement.getRetired();
+            table.sealFully = placement.getSealFully();
             for (int i = 0; i < placement.getAbandonedTabletIdsCount(); i++) {
                 table.abandoned.put(
                         placement.getAbandonedTabletIds(i),

@@ -1,15 +1,20 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
+import io.minitable.control.state.RoleChanges;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.login.ScramVerifier;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.EditRole;
+import io.minitable.protocol.Issuer;
 import io.minitable.protocol.SqlRole;
 import io.minitable.sql.syntax.Statement;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,14 +22,11 @@ import java.util.stream.Stream;
 /** Users. Each is an analyst, a writer or an admin, which SQL writes as membership in a role of that name. */
 final class Roles {
     private static final String KINDS = "The kinds of user are analyst, writer and admin.";
-    private static final int MAX_SETTINGS = 32;
 
     private final StatementContext context;
-    private final ControlClient controllers;
 
     Roles(StatementContext context) {
         this.context = context;
-        this.controllers = context.services().controllers().commands();
     }
 
     void create(Statement.CreateRole create) {
@@ -32,8 +34,10 @@ final class Roles {
             throw SqlState.DUPLICATE_OBJECT.error(
                     "role \"" + create.role() + "\" already exists", KINDS + " Give the user a name of its own.");
         }
-        context.awaitChange(controllers.createRole(
-                with(SqlRole.newBuilder().setName(create.role()).build(), create.options())));
+        SqlRole role = RoleChanges.edited(
+                SqlRole.newBuilder().setName(create.role()).build(),
+                editFor(create.options()).build());
+        context.awaitChange(controllers(SqlRole.Kind.ADMIN).createRole(Users.withNewId(role)));
     }
 
     /** Anyone may change their own password. */
@@ -44,23 +48,20 @@ final class Roles {
                 && options.memberOf().isEmpty()
                 && options.connectionLimit() == null;
         context.session().requireMayChange(ownPassword ? Privilege.ANALYST : Privilege.ADMIN, "ALTER ROLE");
-        replace(with(existing(alter.role()), options));
+        edit(alter.role(), editFor(options), ownPassword ? SqlRole.Kind.ANALYST : SqlRole.Kind.ADMIN);
     }
 
     void set(Statement.SetRoleSetting set) {
-        SqlRole.Builder role = existing(set.role()).toBuilder();
+        EditRole.Builder edit = EditRole.newBuilder();
         String name = SessionSettings.spelling(set.name().toLowerCase(Locale.ROOT));
         if (set.value() != null) {
-            role.putSettings(name, SessionSettings.shown(name, set.value()));
+            edit.putSettings(name, SessionSettings.shown(name, set.value()));
         } else if (name.equals("all")) {
-            role.clearSettings();
+            edit.setResetAllSettings(true);
         } else {
-            role.removeSettings(name);
+            edit.addResetSettings(name);
         }
-        if (role.getSettingsCount() > MAX_SETTINGS) {
-            throw SqlState.LIMIT_EXCEEDED.error("a role can hold at most " + MAX_SETTINGS + " settings");
-        }
-        replace(role.build());
+        edit(set.role(), edit, SqlRole.Kind.ADMIN);
     }
 
     void drop(Statement.DropRole drop) {
@@ -68,71 +69,73 @@ final class Roles {
                 || drop.roles().contains(context.session().user())) {
             throw new SqlState("55006").error("neither the current user nor " + Users.BUILT_IN + " can be dropped");
         }
-        drop.roles()
-                .forEach(name ->
-                        context.awaitChange(controllers.dropRole(name), SqlState.UNDEFINED_OBJECT, drop.ifExists()));
+        for (String name : drop.roles()) {
+            context.awaitChange(
+                    controllers(SqlRole.Kind.ADMIN).dropRole(name), SqlState.UNDEFINED_OBJECT, drop.ifExists());
+        }
     }
 
     /** A grant only raises, and a revocation leaves an analyst. */
     void grant(Statement.GrantRole grant) {
-        SqlRole role = existing(grant.member());
         SqlRole.Kind kind = kind(grant.role());
         if (grant.revoke() && kind == SqlRole.Kind.ANALYST) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("every user may read", "DROP ROLE removes a user.");
         }
-        boolean hasKind = role.getKind().compareTo(kind) >= 0;
-        if (grant.revoke() == hasKind) {
-            replace(role.toBuilder()
-                    .setKind(grant.revoke() ? SqlRole.Kind.ANALYST : kind)
-                    .build());
+        EditRole.Builder edit = EditRole.newBuilder();
+        edit(grant.member(), grant.revoke() ? edit.setRevoke(kind) : edit.setGrant(kind), SqlRole.Kind.ADMIN);
+    }
+
+    private void edit(String name, EditRole.Builder edit, SqlRole.Kind needed) {
+        if (name.equals(Users.BUILT_IN)) {
+            if (RoleChanges.edited(Users.FIRST_ADMIN, edit.build()).getKind() != SqlRole.Kind.ADMIN) {
+                throw SqlState.INSUFFICIENT_PRIVILEGE.error(Users.BUILT_IN + " must stay an admin");
+            }
+            edit.setIfAbsent(Users.FIRST_ADMIN);
         }
+        context.awaitChange(controllers(needed).editRole(edit.setName(name).build()));
     }
 
-    private void replace(SqlRole role) {
-        boolean builtIn = role.getName().equals(Users.BUILT_IN);
-        if (builtIn && role.getKind() != SqlRole.Kind.ADMIN) {
-            throw SqlState.INSUFFICIENT_PRIVILEGE.error(Users.BUILT_IN + " must stay an admin");
-        }
-        boolean stored = context.newestCatalog().state().getRolesList().stream()
-                .anyMatch(each -> each.getName().equals(role.getName()));
-        context.awaitChange(builtIn && !stored ? controllers.createRole(role) : controllers.alterRole(role));
+    /** The controllers check the user's right again, which only the built-in admin cannot lose. */
+    private ControlClient controllers(SqlRole.Kind needed) {
+        ControlClient controllers = context.services().controllers().commands();
+        SqlRole user = context.session().role().get();
+        return user.getName().equals(Users.BUILT_IN)
+                ? controllers
+                : controllers.onBehalfOf(Issuer.newBuilder()
+                        .setName(user.getName())
+                        .setRoleId(user.getId())
+                        .setKind(needed)
+                        .build());
     }
 
-    private SqlRole existing(String name) {
-        return Users.find(context.newestCatalog(), name)
-                .orElseThrow(() -> SqlState.UNDEFINED_OBJECT.error("role \"" + name + "\" does not exist"));
-    }
-
-    private static SqlRole with(SqlRole role, Statement.RoleOptions options) {
-        SqlRole.Builder changed = role.toBuilder();
+    private static EditRole.Builder editFor(Statement.RoleOptions options) {
+        EditRole.Builder edit = EditRole.newBuilder();
         if (options.password() != null) {
-            changed.setScramVerifier(
-                    ScramVerifier.forPassword(options.password()).encode());
+            edit.setScramVerifier(ScramVerifier.forPassword(options.password()).encode());
         }
         Long limit = options.connectionLimit();
-        if (limit != null && limit == -1) {
-            changed.clearConnectionLimit();
-        } else if (limit != null) {
-            if (limit < 0 || limit > Integer.MAX_VALUE) {
+        if (limit != null) {
+            if (limit < -1 || limit > Integer.MAX_VALUE) {
                 throw SqlState.INVALID_PARAMETER_VALUE.error(
                         "invalid connection limit: " + limit, "Write -1 for none.");
             }
-            changed.setConnectionLimit(limit.intValue());
+            edit.setConnectionLimit(limit.intValue());
         }
+        List<SqlRole.Kind> kinds = new ArrayList<>();
         for (String flag : options.flags()) {
             switch (flag) {
                 case "login", "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
-                case "superuser" -> changed.setKind(SqlRole.Kind.ADMIN);
-                case "nosuperuser" ->
-                    changed.setKind(role.getKind() == SqlRole.Kind.ADMIN ? SqlRole.Kind.ANALYST : role.getKind());
-                default -> changed.setKind(kind(flag));
+                case "superuser" -> kinds.add(SqlRole.Kind.ADMIN);
+                case "nosuperuser" -> edit.setRevoke(SqlRole.Kind.ADMIN);
+                default -> kinds.add(kind(flag));
             }
         }
-        options.memberOf().stream()
-                .map(Roles::kind)
-                .max(Comparator.naturalOrder())
-                .ifPresent(changed::setKind);
-        return changed.build();
+        options.memberOf().forEach(name -> kinds.add(kind(name)));
+        if (options.flags().containsAll(List.of("superuser", "nosuperuser"))) {
+            throw SqlState.SYNTAX_ERROR.error("conflicting or redundant options");
+        }
+        kinds.stream().max(Comparator.naturalOrder()).ifPresent(edit::setKind);
+        return edit;
     }
 
     private static SqlRole.Kind kind(String name) {

@@ -146,6 +146,7 @@ final class Backup {
                 .clearKeptTables()
                 .clearRolesVersion()
                 .clearViewsVersion()
+                .clearRemovedVersion()
                 .clearForcedAt()
                 .clearTables()
                 .addAllTables(tables)

@@ -39,11 +39,16 @@ public final class Backups {
     /** What was backed up or restored. */
     public record Summary(long timestamp, long tables, long rows, long fileBytes) {}
 
-    public Backups(Environment environment, Cluster cluster, MinitableClient client, Gateways gateways) {
+    public Backups(
+            Environment environment,
+            Cluster cluster,
+            ControlClient controllers,
+            MinitableClient client,
+            Gateways gateways) {
         this.gateways = gateways;
         this.environment = environment;
         this.cluster = cluster;
-        this.controllers = new ControlClient(environment, cluster);
+        this.controllers = controllers;
         this.client = client;
         this.snapshots = new Snapshots(environment, SNAPSHOT_LIFETIME);
         this.partBytes = environment.settings().bytes("gateway.backup_part_bytes", 16L << 20);

@@ -5,6 +5,7 @@ import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.login.Users;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupTable;
 import io.minitable.protocol.BackupTask;
@@ -119,7 +120,7 @@ final class Restore {
             if (present.contains(role.getName())) {
                 job.notice("role \"" + role.getName() + "\" already exists, and stays as it is");
             } else {
-                rest.addRoles(role);
+                rest.addRoles(Users.withNewId(role));
             }
         }
         return rest.build();

@@ -166,7 +166,7 @@ final class ClusterTables {
     }
 
     private static List<@Nullable Object[]> backupJobs(SessionView view) {
-        boolean isAdmin = view.session().privilege().get() == Privilege.ADMIN;
+        boolean isAdmin = view.session().privilege() == Privilege.ADMIN;
         return Rows.map(
                 view.await(view.services().backups().listJobs()),
                 job -> row(

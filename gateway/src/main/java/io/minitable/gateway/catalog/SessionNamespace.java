@@ -38,7 +38,8 @@ public final class SessionNamespace implements Namespace {
     public Optional<Table> table(Name name) {
         for (Schema schema : view.schemasFor(name)) {
             Optional<Table> found = schema == Schema.PUBLIC
-                    ? catalog.table(name.name())
+                    ? catalogFor(name)
+                            .table(name.name())
                             .map(table -> new Table.Stored(table.name(), table.id(), table.schema()))
                     : Optional.ofNullable(SystemTables.BY_NAME.get(new Name(schema.sqlName(), name.name())))
                             .map(table -> table.open(view));
@@ -51,11 +52,17 @@ public final class SessionNamespace implements Namespace {
 
     @Override
     public Optional<ViewDescriptor> view(Name name) {
-        return catalog.views()
+        return catalogFor(name)
+                .views()
                 .named(name.name())
                 .filter(_ -> view.schemasFor(name).stream()
                         .takeWhile(schema -> !SystemTables.BY_NAME.containsKey(new Name(schema.sqlName(), name.name())))
                         .anyMatch(Schema.PUBLIC::equals));
+    }
+
+    private Catalog catalogFor(Name name) {
+        view.services().controllers().requireOutcomesIn(catalog, name.name(), view.cancellation());
+        return catalog;
     }
 
     @Override

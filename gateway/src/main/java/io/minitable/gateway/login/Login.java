@@ -6,14 +6,12 @@ import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.settings.StartupSettings;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.OpenSessions;
-import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.gateway.wire.Output;
 import io.minitable.protocol.SqlRole;
-import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.sql.execute.SeenWatermark;
 import io.minitable.sql.fetch.Cancellation;
@@ -43,18 +41,19 @@ public final class Login {
             throw SqlState.INVALID_AUTHORIZATION.error(
                     "this gateway takes only encrypted connections", "Use sslmode=verify-full.");
         }
-        authenticate(connection, user);
+        long roleId = authenticate(connection, user).getId();
         connection.authenticated();
         connection.output().authentication(Output.Authentication.OK, "");
         String database =
                 parameters.getOrDefault("database", "").isEmpty() ? user : parameters.getOrDefault("database", "");
-        SessionSettings settings = StartupSettings.read(role(user), database, parameters);
+        SqlRole role = role(user, roleId);
+        SessionSettings settings = StartupSettings.read(role, database, parameters);
         settings.publish(KnownSettings.USER, user);
-        settings.publish(KnownSettings.SUPERUSER, privilege(user) == Privilege.ADMIN ? "on" : "off");
+        settings.publish(KnownSettings.SUPERUSER, role.getKind() == SqlRole.Kind.ADMIN ? "on" : "off");
         return new SessionState(
                 processId,
                 user,
-                () -> privilege(user),
+                () -> role(user, roleId),
                 database,
                 settings,
                 new Transaction(settings),
@@ -62,26 +61,26 @@ public final class Login {
                 connection);
     }
 
-    private void authenticate(Connection connection, String user) {
+    private SqlRole authenticate(Connection connection, String user) {
         // A password that was just changed through another gateway must count here too.
-        Catalog catalog = controllers.newestCatalog(new Cancellation());
-        if (catalog.version() == 0) {
+        if (controllers.newestCatalog(new Cancellation()).version() == 0) {
             throw SqlState.UNAVAILABLE.error("the gateway has not reached the controllers yet");
         }
-        Optional<SqlRole> role = Users.find(catalog, user);
+        Optional<SqlRole> role = Users.find(controllers.currentCatalog(new Cancellation()), user);
         ScramVerifier verifier = role.map(this::verifier).orElse(null);
         if (verifier == null && security.trustsUsersWithoutPassword()) {
             if (role.isEmpty()) {
                 throw SqlState.INVALID_AUTHORIZATION.error(
                         "role \"" + user + "\" does not exist", "Connect as the user " + Users.BUILT_IN + ".");
             }
-            return;
+            return role.get();
         }
         boolean proved = ScramExchange.run(
                 connection, verifier == null ? ScramVerifier.decoy(user, cluster.id()) : verifier, random);
         if (!proved || verifier == null) {
             throw new SqlState("28P01").error("password authentication failed for user \"" + user + "\"");
         }
+        return role.orElseThrow();
     }
 
     private @Nullable ScramVerifier verifier(SqlRole role) {
@@ -93,7 +92,7 @@ public final class Login {
 
     /** The session must be listed already, so that two logins at once count each other. */
     public void requireRoom(SessionState session) {
-        SqlRole role = role(session.user());
+        SqlRole role = session.role().get();
         if (role.hasConnectionLimit()
                 && role.getKind() != SqlRole.Kind.ADMIN
                 && sessions.everywhere(session.user(), session, new Cancellation())
@@ -106,12 +105,10 @@ public final class Login {
         }
     }
 
-    private Privilege privilege(String user) {
-        return Privilege.valueOf(role(user).getKind().name());
-    }
-
-    private SqlRole role(String user) {
+    /** A later role of the same name is another user. */
+    private SqlRole role(String user, long roleId) {
         return Users.find(cluster.catalog(), user)
+                .filter(role -> role.getId() == roleId)
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION.error("role \"" + user + "\" has been dropped"));
     }
 }

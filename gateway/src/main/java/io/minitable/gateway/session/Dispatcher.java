@@ -68,7 +68,7 @@ final class Dispatcher {
                 cancellation,
                 session.settings().statementTimeout(),
                 () -> withCurrentCatalog(
-                        cancellation, context -> plan(statement, Parameters.toDescribe(declared), context)));
+                        statement, cancellation, context -> plan(statement, Parameters.toDescribe(declared), context)));
         List<PgType> types = new ArrayList<>(plan.parameterTypes());
         types.addAll(declared.subList(Math.min(types.size(), declared.size()), declared.size()));
         // The client sends a name for a parameter such as $1::regclass, and the cast looks it up.
@@ -119,7 +119,7 @@ final class Dispatcher {
             activity.run(portal.cancellation(), timeout(statement), () -> {
                 if (!portal.hasStarted()) {
                     services.meters().statements().increment();
-                    withCurrentCatalog(portal.cancellation(), context -> {
+                    withCurrentCatalog(statement, portal.cancellation(), context -> {
                         portal.start(plan(statement, portal.parameters(), context));
                         return portal;
                     });
@@ -148,8 +148,13 @@ final class Dispatcher {
     }
 
     /** Statements use the catalog that has reached this node, and ask the controllers only after such an error. */
-    private <T> T withCurrentCatalog(Cancellation cancellation, Function<StatementContext, T> work) {
-        Catalog catalog = services.cluster().catalog();
+    private <T> T withCurrentCatalog(
+            Statement statement, Cancellation cancellation, Function<StatementContext, T> work) {
+        Catalog catalog = recovers(statement)
+                ? services.cluster().catalog()
+                : services.controllers().currentCatalog(cancellation);
+        // That catalog may be the first to lack the user.
+        requireUsable(statement);
         for (int attempt = 1; ; attempt++) {
             StatementContext context = context(catalog, cancellation);
             try {
@@ -187,12 +192,15 @@ final class Dispatcher {
         return changes ? session.settings().changeTimeout() : session.settings().statementTimeout();
     }
 
-    private void requireUsable(Statement statement) {
-        boolean recovers = statement instanceof Statement.Commit
+    private static boolean recovers(Statement statement) {
+        return statement instanceof Statement.Commit
                 || statement instanceof Statement.Rollback
                 || statement instanceof Statement.RollbackToSavepoint;
+    }
+
+    private void requireUsable(Statement statement) {
         session.require(Privilege.ANALYST, "any statement");
-        if (session.transaction().status() == Transaction.Status.FAILED && !recovers) {
+        if (session.transaction().status() == Transaction.Status.FAILED && !recovers(statement)) {
             throw new SqlState("25P02")
                     .error("current transaction is aborted, commands ignored until end of transaction block");
         }

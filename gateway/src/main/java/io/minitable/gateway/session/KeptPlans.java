@@ -56,11 +56,17 @@ final class KeptPlans {
 
     /** What is kept already. It binds nothing. */
     Kept find(Prepared statement) {
+        if (!services.controllers().isCatalogCertain()) {
+            return Kept.NOTHING;
+        }
         dropIfStale(services.cluster().catalog());
         return plans.getOrDefault(statement, Kept.NOTHING);
     }
 
     Kept keep(Prepared statement) {
+        if (!services.controllers().isCatalogCertain()) {
+            return Kept.NOTHING;
+        }
         Catalog catalog = services.cluster().catalog();
         dropIfStale(catalog);
         if (plans.size() == MAX_PLANS && !plans.containsKey(statement)) {

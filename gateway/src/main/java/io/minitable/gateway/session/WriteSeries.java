@@ -55,7 +55,8 @@ final class WriteSeries {
 
     /** Runs some of the first candidates, perhaps none, and returns how many. A null ends the candidates. */
     int run(Supplier<@Nullable Candidate> candidates) {
-        if (!session.transaction().sentWrites().areSettled()) {
+        if (!session.transaction().sentWrites().areSettled()
+                || !services.controllers().isCatalogCertain()) {
             return 0;
         }
         var run = new Run();

@@ -41,7 +41,7 @@ public final class Controllers {
     public Controllers(Environment environment, Cluster cluster) {
         this.cluster = cluster;
         this.commands = new ControlClient(environment, cluster);
-        this.samples = new SampleClient(environment, cluster);
+        this.samples = new SampleClient(environment, cluster, commands);
         this.channel = new ControllerChannel(environment, cluster);
         this.watermarks = new WatermarkReader(environment, cluster);
         this.loop = environment.loop();
@@ -71,7 +71,40 @@ public final class Controllers {
     }
 
     private CompletableFuture<Catalog> refreshed(long patienceMillis) {
-        return cluster.refreshCatalog().copy().orTimeout(patienceMillis, TimeUnit.MILLISECONDS);
+        return commands.outcomes()
+                .thenCompose(_ -> cluster.refreshCatalog())
+                .orTimeout(patienceMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** The catalog under which a statement may begin. It needs no controllers, and as a rule no wait. */
+    public Catalog currentCatalog(Cancellation cancellation) {
+        CompletableFuture<Void> vouched = cluster.catalogVouchedFor();
+        if (!vouched.isDone() && !cancellation.awaitAny(List.of(vouched.copy()), TIMEOUT)) {
+            throw SqlState.UNAVAILABLE.error(
+                    "this gateway reaches neither the controllers nor enough tablet servers to know that its tables and users are current",
+                    "Nothing was done. Try again, or through another gateway.");
+        }
+        return cluster.catalog();
+    }
+
+    /** Whether a statement may begin under the node's catalog, as read after this call, whatever tables it names. */
+    public boolean isCatalogCertain() {
+        return cluster.catalogVouchedFor().isDone() && commands.outcomes().isDone();
+    }
+
+    /** Keeps a statement from running ahead of a change to its table or view that was given up, and may yet be made. */
+    public void requireOutcomesIn(Catalog catalog, String relation, Cancellation cancellation) {
+        CompletableFuture<Long> version = commands.outcomesFor(relation);
+        if (!version.isDone() && !cancellation.awaitAny(List.of(version), TIMEOUT)) {
+            throw SqlState.UNAVAILABLE.error(
+                    "a change to \"" + relation
+                            + "\" was given up, and only the controllers can say whether it was made",
+                    "Nothing was done. Try again when most of the controllers are up.");
+        }
+        if (catalog.version() < version.join()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "\"" + relation + "\" was changed meanwhile", "Run the statement again.");
+        }
     }
 
     /** Blocks until queries can read the sample. */

@@ -5,6 +5,7 @@ import io.minitable.gateway.peers.Gateways;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Connection;
+import io.minitable.protocol.SqlRole;
 import io.minitable.sql.execute.SeenWatermark;
 import java.time.Clock;
 import java.util.List;
@@ -13,17 +14,21 @@ import java.util.function.Supplier;
 /**
  * One logged-in client.
  *
- * @param privilege asked for each statement, so that a change to the user's role takes effect at once
+ * @param role asked for each statement, so that a change to it takes effect at once. It fails once the role has been dropped.
  */
 public record SessionState(
         int processId,
         String user,
-        Supplier<Privilege> privilege,
+        Supplier<SqlRole> role,
         String database,
         SessionSettings settings,
         Transaction transaction,
         SeenWatermark seenWatermark,
         Connection connection) {
+
+    public Privilege privilege() {
+        return Privilege.valueOf(role.get().getKind().name());
+    }
 
     /** Stands at the start of the transaction, in the session's time zone. */
     public Clock clock() {
@@ -45,7 +50,7 @@ public record SessionState(
 
     /** Whether this session may see and stop the statements of that user. */
     public boolean controls(String other) {
-        return user.equals(other) || privilege.get() == Privilege.ADMIN;
+        return user.equals(other) || privilege() == Privilege.ADMIN;
     }
 
     /** What the gateways have answered. The client is warned of those that have not. */
@@ -57,7 +62,7 @@ public record SessionState(
     }
 
     public void require(Privilege needed, String command) {
-        if (privilege.get().compareTo(needed) < 0) {
+        if (privilege().compareTo(needed) < 0) {
             throw SqlState.INSUFFICIENT_PRIVILEGE.error(
                     "permission denied for " + command, "It needs a user of the kind " + needed.roleName() + ".");
         }

@@ -256,6 +256,7 @@ public final class StatementContext {
                 throw MinitableException.from(change.exceptionNow());
             }
             change.cancel(false);
+            services.controllers().commands().cancellationsLapsed().join();
             throw SqlState.OUTCOME_UNKNOWN.error("the change may still be made: " + failure.getMessage());
         }
     }

@@ -17,7 +17,9 @@ public record StatementText(String text, long startedMicros, long startedNanos) 
     /** The start of the text that was parsed to these statements, unless it may hold a password. */
     public static String shown(String sql, List<Statement> statements) {
         for (Statement statement : statements) {
-            if (statement instanceof Statement.CreateRole || statement instanceof Statement.AlterRole) {
+            if (statement instanceof Statement.CreateRole
+                    || statement instanceof Statement.AlterRole
+                    || statement instanceof Statement.SetRoleSetting) {
                 return "<CREATE ROLE or ALTER ROLE>";
             }
         }

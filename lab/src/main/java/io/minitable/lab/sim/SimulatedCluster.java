@@ -80,7 +80,7 @@ public final class SimulatedCluster {
     }
 
     public SampleClient samples() {
-        return new SampleClient(operator.process(), operator.agent());
+        return new SampleClient(operator.process(), operator.agent(), control());
     }
 
     /** The newest catalog that the operator can get. It takes virtual time. */

@@ -19,6 +19,12 @@ public interface Cluster {
     /** A catalog that holds every change made before this call. Afterwards {@link #catalog} is at least as new. */
     CompletableFuture<Catalog> refreshCatalog();
 
+    /**
+     * On a gateway, completes once {@link #catalog} is sure to hold every change of a name's or a role's meaning that has
+     * been reported done. It is complete at once as a rule, and never while the node is cut off from nearly all others.
+     */
+    CompletableFuture<Void> catalogVouchedFor();
+
     /** False from a heartbeat that no controller answered until one is answered. Any thread may ask. */
     boolean hearsControllers();
 

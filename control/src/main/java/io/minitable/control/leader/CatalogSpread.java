@@ -1,0 +1,141 @@
+package io.minitable.control.leader;
+
+import io.minitable.control.agent.CatalogLease;
+import io.minitable.control.state.NodeRegistry;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.CatalogWitnesses;
+import io.minitable.protocol.NodeDescription;
+import io.minitable.protocol.NodeRecord;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletEntry;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+
+/**
+ * Knows when no gateway can begin a statement under an older catalog any more. That is so once each has said that it has the
+ * newer one. One that is silent holds a {@link CatalogLease}, which it renews with the controllers or with a quorum of tablet
+ * servers. So it is so too once fewer servers than that are behind, and a lease has had time to run out.
+ */
+final class CatalogSpread {
+    /** With room for clocks that run at different rates. */
+    private static final long LEASE_NANOS = CatalogLease.LENGTH.toNanos() * 101 / 100;
+
+    private final Term term;
+    private final NodeTracker nodes;
+    /** For versions that are waited for: since when no lease on an older one can have been given. */
+    private final NavigableMap<Long, Long> unrenewableSinceNanos = new TreeMap<>();
+
+    private long spreadVersion;
+
+    CatalogSpread(Term term, NodeTracker nodes) {
+        this.term = term;
+        this.nodes = nodes;
+    }
+
+    /** A drained gateway gets none, since it is taken to be stopped once it is silent. */
+    Optional<CatalogWitnesses> witnessesFor(NodeDescription node) {
+        if (!node.getRolesList().contains(NodeRole.GATEWAY)
+                || isDrained(node.getNode().getId())) {
+            return Optional.empty();
+        }
+        CatalogWitnesses.Builder witnesses = CatalogWitnesses.newBuilder().setQuorum(quorum());
+        present(NodeRole.TABLET, _ -> true).forEach(server -> witnesses.addAddresses(server.getAddress()));
+        return Optional.of(witnesses.build());
+    }
+
+    /** No write can do with fewer. */
+    private int quorum() {
+        return term.settings().tabletReplicas() / 2 + 1;
+    }
+
+    /** The last version that changed what a name or a role means. A gateway finds out by itself that a table is new. */
+    long lastChangeOfMeaning() {
+        CatalogState catalog = term.state().catalog().state();
+        long version =
+                Math.max(catalog.getRemovedVersion(), Math.max(catalog.getViewsVersion(), catalog.getRolesVersion()));
+        for (TableDescriptor table : catalog.getTablesList()) {
+            version = Math.max(version, table.getAlteredVersion());
+        }
+        return version;
+    }
+
+    boolean hasSpread(long version) {
+        if (version <= spreadVersion) {
+            return true;
+        }
+        LongPredicate isBehind = id -> nodes.catalogVersion(id) < version;
+        if (!otherGateways(isBehind).isEmpty()) {
+            if (!misledGateways(isBehind).isEmpty()) {
+                return false;
+            }
+            long sinceNanos = unrenewableSinceNanos.computeIfAbsent(version, _ -> term.nowNanos());
+            if (term.nowNanos() - sinceNanos < LEASE_NANOS) {
+                return false;
+            }
+        }
+        spreadVersion = version;
+        unrenewableSinceNanos.headMap(version, true).clear();
+        return true;
+    }
+
+    List<NodeRef> gatewaysBehind(long version) {
+        return otherGateways(id -> nodes.catalogVersion(id) < version);
+    }
+
+    /** The gateways that keep the version from spreading until they, or tablet servers that are down too, come back. */
+    List<NodeRef> strandedBefore(long version) {
+        return version <= spreadVersion
+                ? List.of()
+                : misledGateways(id -> nodes.catalogVersion(id) < version && !nodes.isUp(id));
+    }
+
+    /**
+     * Of the gateways among these nodes, those that the tablet servers among them could keep at work on an old catalog. A drained
+     * one counts only if those servers could commit its writes, in case it was drained unheard and still runs.
+     */
+    List<NodeRef> misledGateways(LongPredicate isAmong) {
+        List<NodeRef> gateways = otherGateways(isAmong);
+        if (gateways.isEmpty() || present(NodeRole.TABLET, isAmong).size() < quorum()) {
+            return List.of();
+        }
+        return gateways.stream()
+                .filter(gateway -> !isDrained(gateway.getId())
+                        || withMajorityAmong(term.directory().tablets(), isAmong)
+                                .isPresent())
+                .toList();
+    }
+
+    static Optional<TabletDescriptor> withMajorityAmong(Collection<TabletEntry> tablets, LongPredicate isAmong) {
+        return tablets.stream()
+                .map(TabletEntry::getTablet)
+                .filter(tablet -> tablet.getVotersList().stream()
+                                .filter(voter -> isAmong.test(voter.getId()))
+                                .count()
+                        > tablet.getVotersCount() / 2)
+                .findFirst();
+    }
+
+    boolean isDrained(long nodeId) {
+        return term.state().nodes().node(nodeId).filter(NodeRecord::getDraining).isPresent();
+    }
+
+    /** The caller of a change reads the catalog itself, so a lone gateway does not count. */
+    private List<NodeRef> otherGateways(LongPredicate isAmong) {
+        return present(NodeRole.GATEWAY, _ -> true).size() == 1 ? List.of() : present(NodeRole.GATEWAY, isAmong);
+    }
+
+    List<NodeRef> present(NodeRole role, LongPredicate isAmong) {
+        return term.state().nodes().withRole(role).stream()
+                .filter(record -> !record.getReplaced())
+                .map(NodeRegistry::refOf)
+                .filter(node -> isAmong.test(node.getId()))
+                .toList();
+    }
+}

@@ -1,0 +1,123 @@
+package io.minitable.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.control.VirtualCluster.Node;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.SqlRole;
+import io.minitable.simulation.VirtualNetwork;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Once a change of meaning is done, no gateway begins a statement under a catalog that lacks it. */
+class CutOffGatewayTest {
+    private final VirtualCluster cluster = new VirtualCluster(1, 5);
+    private final ControlClient client = cluster.client;
+    private final Node far = cluster.start("far", NodeRole.GATEWAY);
+
+    @BeforeEach
+    void create() {
+        cluster.createTable("docs", 1);
+        cluster.await(client.createRole(SqlRole.newBuilder().setName("ada").build()));
+        cluster.runSeconds(2);
+    }
+
+    private void cutOff(String... side) {
+        for (String inside : side) {
+            cluster.nodes.keySet().stream()
+                    .filter(name -> !List.of(side).contains(name))
+                    .forEach(outside -> cluster.world.network().cut(inside, outside));
+        }
+    }
+
+    private boolean mayBeginStatements() {
+        return far.agent.catalogVouchedFor().isDone();
+    }
+
+    @Test
+    void aGatewayGoesOnWithoutControllersAndOneTabletServer() {
+        cluster.controllers().forEach(node -> node.process.pause());
+        cluster.node("t1").crash();
+
+        for (int tenth = 0; tenth < 600; tenth++) {
+            cluster.world.runFor(Duration.ofMillis(100));
+            assertThat(mayBeginStatements()).isTrue();
+        }
+    }
+
+    @Test
+    void oneThatReachesOnlyTabletServersLearnsFromThem() {
+        VirtualCluster.CONTROLLERS.forEach(name -> cluster.world.network().cut("far", name));
+
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(mayBeginStatements()).isTrue();
+        assertThat(far.agent.catalog().state().getRolesList()).isEmpty();
+    }
+
+    @Test
+    void oneThatIsCutOffWithASingleServerHasStoppedByThen() {
+        cutOff("far", "t1");
+
+        cluster.await(client.dropTable("docs"));
+
+        assertThat(mayBeginStatements()).isFalse();
+        cluster.world.network().heal();
+        cluster.await(far.agent.catalogVouchedFor());
+        assertThat(far.agent.catalog().table("docs")).isEmpty();
+    }
+
+    @Test
+    void oneThatSleptMustAskBeforeItGoesOn() {
+        far.process.pause();
+        cluster.await(client.dropRole("ada"));
+        cluster.controllers().forEach(node -> node.process.pause());
+        far.process.resume();
+
+        assertThat(mayBeginStatements()).isFalse();
+        cluster.await(far.agent.catalogVouchedFor());
+        assertThat(far.agent.catalog().state().getRolesList()).isEmpty();
+    }
+
+    @Test
+    void nothingSucceedsWhileOneCanGoOnWithAQuorumOfServers() {
+        cutOff("far", "t1", "t2");
+
+        cluster.assertRefused(client.rename("docs", "pages"), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+        cluster.assertRefused(
+                client.createTable("other", VirtualCluster.SCHEMA, List.of(), List.of()),
+                SqlState.NOT_IN_PREREQUISITE_STATE);
+        assertThat(mayBeginStatements()).isTrue();
+    }
+
+    @Test
+    void aDrainedOneNeedsTheControllers() {
+        cluster.await(client.drainNode("far"));
+        cluster.runSeconds(2);
+        cutOff("far", "t1", "t2");
+        cluster.runSeconds(3);
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
+    @Test
+    void aChangeThatWasGivenUpHoldsItsOwnTableUntilItsOutcomeIsKnown() {
+        long id = cluster.table("docs").getId();
+        VirtualNetwork network = cluster.world.network();
+        network.hold(packet -> packet.message() instanceof OperationResponse answer && !answer.getUnpermitted());
+
+        cluster.assertRefused(client.truncateTable("docs"), SqlState.OUTCOME_UNKNOWN);
+
+        assertThat(client.outcomesFor("docs")).isNotDone();
+        assertThat(client.outcomesFor("other")).isDone();
+        network.release();
+        assertThat(cluster.await(client.outcomesFor("docs"))).isPositive();
+        assertThat(cluster.gateway.agent.catalog().table(id)).isEmpty();
+    }
+}
