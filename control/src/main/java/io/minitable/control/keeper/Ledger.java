@@ -1,5 +1,6 @@
 package io.minitable.control.keeper;
 
+import io.minitable.protocol.BandDescriptor;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The keeper's replicated state. Commands may come late or twice, and never lower anything. */
+/** The keeper's replicated state. Commands may come late or twice, and never lower a watermark. */
 final class Ledger {
     private final SortedMap<Long, WatermarkRecord> watermarks = new TreeMap<>();
     /** A table starts from here, so that one which replaces another of its name does not go back in time. */
@@ -39,21 +40,20 @@ final class Ledger {
                     watermarks.put(
                             table.id(),
                             record.toBuilder()
-                                    .clearReadyBandIds()
+                                    .clearReadyBandIds().clearWithdrawnBandIds()
                                     .setAgedSince(Math.max(record.getAgedSince(), agedSince(table.id())))
                                     .build());
-                    markReady(table.descriptor(), record.getReadyBandIdsList(), editor);
+                    markReady(table.descriptor(), record, editor);
                 }
             });
         }
     }
 
-    private static void markReady(TableDescriptor table, List<Long> bandIds, CatalogEditor editor) {
-        if (!bandIds.isEmpty()) {
+    private static void markReady(TableDescriptor table, WatermarkRecord record, CatalogEditor editor) { if (record.getReadyBandIdsCount() > 0 || record.getWithdrawnBandIdsCount() > 0) {
             TableDescriptor.Builder changed = table.toBuilder();
-            changed.getBandsBuilderList().stream()
-                    .filter(band -> bandIds.contains(band.getId()))
-                    .forEach(band -> band.setReady(true));
+            for (BandDescriptor.Builder band : changed.getBandsBuilderList()) {
+band.setReady(record.getReadyBandIdsList().contains(band.getId()) || (band.getReady() && !record.getWithdrawnBandIdsList().contains(band.getId())));
+}
             editor.put(changed.build());
         }
     }

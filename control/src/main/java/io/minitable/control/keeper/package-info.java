@@ -2,7 +2,7 @@
  * The watermark keeper. A table's watermark is the highest timestamp at which every key has a replica that can be read,
  * in all the ready bands.
  *
- * <p>Only the watermarks and the bands' readiness are replicated. They only rise, and they are read linearizably, so no
+ * <p>Only the watermarks and the bands' readiness are replicated. Watermarks only rise, and they are read linearizably, so no
  * client sees one go back. The replicas' reports live on the leader alone. An old or wrong report can make a read wait
  * or fail, but not err, because each replica judges every read for itself.
  */
