@@ -121,6 +121,7 @@ public final class TabletRole implements Role {
         new PinService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
+merger.waitForSamplesWith(forwarder::owesChangesBefore);
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         new LeaderChecks(environment, cluster, replicas).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);

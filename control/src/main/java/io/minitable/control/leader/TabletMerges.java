@@ -201,7 +201,7 @@ final class TabletMerges {
                     if (right.getFrozen()) {
                         absorb(left, right);
                     } else {
-                        freeze(right, tablets.leader(right).orElseThrow());
+                        freeze(left, right, tablets.leader(right).orElseThrow());
                     }
                 });
     }
@@ -210,14 +210,14 @@ final class TabletMerges {
      * Each voter first makes its state durable. The merge destroys that state, and one from before a split would take its
      * share of the child with it.
      */
-    private void freeze(TabletDescriptor right, NodeRef leader) {
+    private void freeze(TabletDescriptor left, TabletDescriptor right, NodeRef leader) {
         InspectReplicaRequest inspection = InspectReplicaRequest.newBuilder()
                 .setTabletId(right.getTabletId())
                 .setDurable(true)
                 .build();
         FreezeTabletRequest request = FreezeTabletRequest.newBuilder()
                 .setTabletId(right.getTabletId())
-                .setKeys(right.getKeys())
+                .setKeys(right.getKeys()).setLeft(left)
                 .build();
         Futures.all(right.getVotersList().stream()
                         .map(voter -> commands.ask(voter, TabletAdminMethods.INSPECT, inspection))

@@ -1,5 +1,7 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.protocol.TabletDescriptor;
+import java.util.function.BiPredicate;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
@@ -37,10 +39,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Merger {
     private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration POLL = Duration.ofMillis(5);
 
-    /** The controllers have this long to remove a replica that is in the way, and that nothing here can explain. */
+    /** The longest that each half waits for the samples to get the changes that the merged log will lack. */
+private static final Duration FORWARDING = Duration.ofSeconds(3);
+
+/** The controllers have this long to remove a replica that is in the way, and that nothing here can explain. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final Environment environment;
@@ -53,6 +58,7 @@ public final class Merger {
     private final Counter merges;
     private final Set<Long> absorbingIds = new HashSet<>();
     private final Map<Long, Long> blockedSinceNanos = new HashMap<>();
+private BiPredicate<Long, Long> owesChangesBefore = (_, _) -> false;
 
     public Merger(
             Environment environment,
@@ -79,8 +85,11 @@ public final class Merger {
         environment.rpc().serve(TabletAdminMethods.FETCH_FROZEN, this::readFrozen);
     }
 
-    /** Freezes the tablet, or gives the key at which it must first be split. Writes wait while it is measured. */
-    public CompletableFuture<Optional<Key>> freeze(Replica leader) {
+    /** Names who says, given a tablet's id and a time, whether a sample still lacks its changes from before then. */
+public void waitForSamplesWith(BiPredicate<Long, Long> test) { owesChangesBefore = test; }
+
+/** Freezes the tablet, or gives the key at which it must first be split. Writes wait while it is measured. */
+    public CompletableFuture<Optional<Key>> freeze(Replica leader, TabletDescriptor left) {
         Proposer proposer = leader.proposer();
         long term = leader.group().term();
         return proposer.holdingWrites(() -> proposer.command(TabletCommand.newBuilder())
@@ -98,6 +107,7 @@ public final class Merger {
                                 "tablet " + leader.id() + " has too many recent requests to merge");
                     }
                     return proposer.command(TabletCommand.newBuilder().setFreeze(Empty.getDefaultInstance()))
+.thenRun(new AbsorptionRequest(environment, leader, left)::start)
                             .thenApply(_ -> cut);
                 }));
     }
@@ -107,8 +117,18 @@ public final class Merger {
         if (replica == null || !replica.isFrozen()) {
             throw SqlState.UNAVAILABLE.error("tablet " + request.getTabletId() + " is not frozen on this node");
         }
-        return read(replica, view -> Absorption.read(view, maxBytes));
-    }
+        return read(replica, view -> Absorption.read(view, maxBytes)).thenCompose(state -> onceForwarded(replica, state)); }
+
+/** A snapshot would take the place of a sample's recent history, on both its replicas at once. */
+private CompletableFuture<FrozenState> onceForwarded(Replica half, FrozenState state) {
+long deadlineNanos = environment.loop().nanoTime() + FORWARDING.toNanos();
+return awaitForwarded(half.id(), new Absorption(state).changesFrom(), deadlineNanos).thenApply(_ -> state);
+}
+
+private CompletableFuture<Void> awaitForwarded(long tabletId, long time, long deadlineNanos) {
+return owesChangesBefore.test(tabletId, time) && environment.loop().nanoTime() - deadlineNanos < 0
+? environment.loop().after(POLL).thenCompose(_ -> awaitForwarded(tabletId, time, deadlineNanos)) : Futures.done();
+}
 
     private <T> CompletableFuture<T> read(Replica replica, Function<FrozenTablet, T> reading) {
         FrozenTablet view = replica.view();
@@ -132,7 +152,8 @@ public final class Merger {
         return environment
                 .rpc()
                 .call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, FETCH_TIMEOUT)
-                .thenCompose(state -> new Absorption(state).fits(leader.tablet().record())
+                .thenCompose(state -> onceForwarded(leader, state))
+.thenCompose(state -> new Absorption(state).fits(leader.tablet().record()) && !replicas.isFenced(request.getFrozenTabletId())
                         ? leader.proposer()
                                 .holdingWrites(() -> leader.proposer()
                                         .command(TabletCommand.newBuilder().setAbsorb(state)))

@@ -52,7 +52,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
     private @Nullable Prepared prepared;
     private LeaderChecks.@Nullable Verdict verdict;
-    private boolean retired;
+    private @Nullable TabletRoute neighbour;
+private boolean retired;
     private boolean withdrawn;
 
     /** The entry that is to be applied next. */
@@ -182,15 +183,19 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 .build();
     }
 
-    public TabletRoute route() {
-        TabletDescriptor descriptor = descriptor();
-        return TabletRoute.newBuilder()
-                .setTabletId(id())
-                .setTableId(tableId())
+    /** Where it sends clients. A frozen one knows that only once the tablet that was to absorb it has answered. */
+public Optional<TabletRoute> redirect() { return isFrozen() ? Optional.ofNullable(neighbour) : Optional.of(route()); }
+
+public TabletRoute route() { return route(descriptor(), group().leader().map(NodeRef::getId).orElse(0L)); }
+
+void noteNeighbour(TabletRoute route) { neighbour = route; }
+
+static TabletRoute route(TabletDescriptor descriptor, long leaderId) {
+return TabletRoute.newBuilder().setTabletId(descriptor.getTabletId()).setTableId(descriptor.getTableId())
                 .setKeys(descriptor.getKeys())
                 .setEpoch(descriptor.getVersion())
                 .addAllReplicas(descriptor.getVotersList())
-                .setLeaderId(group().leader().map(NodeRef::getId).orElse(0L))
+                .setLeaderId(leaderId)
                 .build();
     }
 

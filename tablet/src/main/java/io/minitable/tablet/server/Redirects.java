@@ -26,12 +26,12 @@ final class Redirects {
                         Stream.concat(Stream.ofNullable(replicas.serving(tabletId)), replicas.serving(tableId, keys))
                                 // One that waits for a snapshot may know newer members than its range goes with.
                                 .filter(replica -> replica.tableId() == tableId
-                                        && !replica.isFrozen()
+                                        
                                         && !replica.isSuperseded()
                                         && replica.group().status().hasState())
                                 .distinct()
                                 .limit(MAX_ROUTES)
-                                .map(Replica::route)
+                                .flatMap(replica -> replica.redirect().stream())
                                 .toList())
                 .build();
     }
