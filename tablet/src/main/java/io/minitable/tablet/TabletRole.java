@@ -43,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A tablet server, put together. */
 public final class TabletRole implements Role {
@@ -121,7 +122,7 @@ public final class TabletRole implements Role {
         new PinService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
-merger.waitForSamplesWith(forwarder::owesChangesBefore);
+        merger.waitForSamplesWith(forwarder::owesChangesBefore);
         new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
         new LeaderChecks(environment, cluster, replicas).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
@@ -154,6 +155,7 @@ merger.waitForSamplesWith(forwarder::owesChangesBefore);
                 .setDiskId(keeper.diskId())
                 .setCapacityBytes(keeper.capacityBytes())
                 .setDiskFull(isDiskFull())
+                .setHungMicros(TimeUnit.MICROSECONDS.convert(host.hungFor()))
                 .setCommitLatencyMicros(delays.meanCommitMicros())
                 .setLoopDelayMicros(delays.worstTimerMicros());
     }

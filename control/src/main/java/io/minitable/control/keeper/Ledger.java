@@ -1,7 +1,7 @@
 package io.minitable.control.keeper;
 
-import io.minitable.protocol.BandDescriptor;
 import io.minitable.control.plugin.CatalogEditor;
+import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
 import io.minitable.protocol.WatermarkRecords;
@@ -40,7 +40,8 @@ final class Ledger {
                     watermarks.put(
                             table.id(),
                             record.toBuilder()
-                                    .clearReadyBandIds().clearWithdrawnBandIds()
+                                    .clearReadyBandIds()
+                                    .clearWithdrawnBandIds()
                                     .setAgedSince(Math.max(record.getAgedSince(), agedSince(table.id())))
                                     .build());
                     markReady(table.descriptor(), record, editor);
@@ -49,11 +50,13 @@ final class Ledger {
         }
     }
 
-    private static void markReady(TableDescriptor table, WatermarkRecord record, CatalogEditor editor) { if (record.getReadyBandIdsCount() > 0 || record.getWithdrawnBandIdsCount() > 0) {
+    private static void markReady(TableDescriptor table, WatermarkRecord record, CatalogEditor editor) {
+        if (record.getReadyBandIdsCount() > 0 || record.getWithdrawnBandIdsCount() > 0) {
             TableDescriptor.Builder changed = table.toBuilder();
             for (BandDescriptor.Builder band : changed.getBandsBuilderList()) {
-band.setReady(record.getReadyBandIdsList().contains(band.getId()) || (band.getReady() && !record.getWithdrawnBandIdsList().contains(band.getId())));
-}
+                band.setReady(record.getReadyBandIdsList().contains(band.getId())
+                        || (band.getReady() && !record.getWithdrawnBandIdsList().contains(band.getId())));
+            }
             editor.put(changed.build());
         }
     }

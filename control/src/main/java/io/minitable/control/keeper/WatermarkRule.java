@@ -19,34 +19,48 @@ final class WatermarkRule {
     static final long NEARLY_CURRENT_MICROS = Micros.PER_SECOND / 2;
 
     /** How long smaller samples wait for the only replica of a larger one to come back. */
-private static final long WITHDRAWAL_MICROS = 3 * Micros.PER_SECOND;
+    private static final long WITHDRAWAL_MICROS = 3 * Micros.PER_SECOND;
 
-private WatermarkRule() {}
+    private WatermarkRule() {}
 
     /**
      * The next record, or empty if nothing changes. The watermark will be at least {@code current}. It rises only to a timestamp
      * that every tablet gave in this era of the clock, since any other could pass for newer than it is.
      */
     static Optional<WatermarkRecord> next(TableDescriptor table, Reports reports, long era, long current) {
-return rise(table, reports, era, current).or(() -> withdrawal(table, reports, era, current));
-}
+        return rise(table, reports, era, current).or(() -> withdrawal(table, reports, era, current));
+    }
 
-/** Goes on without the ready bands from the first that no replica in reach has all of. They become ready again as new ones do. */
-private static Optional<WatermarkRecord> withdrawal(TableDescriptor table, Reports reports, long era, long current) {
-List<BandDescriptor> ready = readyBands(table);
-int held = 0;
-while (held < ready.size() && isHeld(table, reports, ready.subList(0, held + 1))) { held++; }
-long target = held == 0 || held == ready.size() ? current : highestServed(table, reports, era, held).orElse(current);
-return target - current < WITHDRAWAL_MICROS ? Optional.empty() : Optional.of(WatermarkRecord.newBuilder()
-.setTableId(table.getId()).setWatermark(target).setAgedSince(agedSince(table, reports, target))
-.addAllWithdrawnBandIds(ready.stream().skip(held).map(BandDescriptor::getId).toList()).build());
-}
+    /** Goes on without the ready bands from the first that no replica in reach has all of. They become ready again as new ones do. */
+    private static Optional<WatermarkRecord> withdrawal(
+            TableDescriptor table, Reports reports, long era, long current) {
+        List<BandDescriptor> ready = readyBands(table);
+        int held = 0;
+        while (held < ready.size() && isHeld(table, reports, ready.subList(0, held + 1))) {
+            held++;
+        }
+        long target = held == 0 || held == ready.size()
+                ? current
+                : highestServed(table, reports, era, held).orElse(current);
+        return target - current < WITHDRAWAL_MICROS
+                ? Optional.empty()
+                : Optional.of(WatermarkRecord.newBuilder()
+                        .setTableId(table.getId())
+                        .setWatermark(target)
+                        .setAgedSince(agedSince(table, reports, target))
+                        .addAllWithdrawnBandIds(ready.stream()
+                                .skip(held)
+                                .map(BandDescriptor::getId)
+                                .toList())
+                        .build());
+    }
 
-private static boolean isHeld(TableDescriptor table, Reports reports, List<BandDescriptor> bands) {
-return servingShards(table).stream().noneMatch(shard -> reports.spans(shard, bands).isEmpty());
-}
+    private static boolean isHeld(TableDescriptor table, Reports reports, List<BandDescriptor> bands) {
+        return servingShards(table).stream()
+                .noneMatch(shard -> reports.spans(shard, bands).isEmpty());
+    }
 
-private static Optional<WatermarkRecord> rise(TableDescriptor table, Reports reports, long era, long current) {
+    private static Optional<WatermarkRecord> rise(TableDescriptor table, Reports reports, long era, long current) {
         int readyCount = readyBands(table).size();
         WatermarkRecord.Builder next = WatermarkRecord.newBuilder().setTableId(table.getId());
         long target = readyCount == 0

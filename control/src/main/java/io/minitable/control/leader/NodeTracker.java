@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -226,7 +227,11 @@ final class NodeTracker {
         if (term.state().nodes().node(nodeId).map(NodeRecord::getReplaced).orElse(true)) {
             return Liveness.GONE;
         }
-        long silentNanos = term.nowNanos() - lastHeardNanos.getOrDefault(nodeId, listeningSinceNanos);
+        long hungMicros = vitals.getOrDefault(nodeId, TabletServerReport.getDefaultInstance())
+                .getHungMicros();
+        long silentNanos = Math.max(
+                term.nowNanos() - lastHeardNanos.getOrDefault(nodeId, listeningSinceNanos),
+                TimeUnit.MICROSECONDS.toNanos(hungMicros));
         if (silentNanos <= SILENCE_NANOS) {
             return Liveness.UP;
         }

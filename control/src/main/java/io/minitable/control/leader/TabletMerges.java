@@ -217,7 +217,8 @@ final class TabletMerges {
                 .build();
         FreezeTabletRequest request = FreezeTabletRequest.newBuilder()
                 .setTabletId(right.getTabletId())
-                .setKeys(right.getKeys()).setLeft(left)
+                .setKeys(right.getKeys())
+                .setLeft(left)
                 .build();
         Futures.all(right.getVotersList().stream()
                         .map(voter -> commands.ask(voter, TabletAdminMethods.INSPECT, inspection))

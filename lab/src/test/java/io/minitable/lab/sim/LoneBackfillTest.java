@@ -13,7 +13,8 @@ class LoneBackfillTest {
 
     @Test
     void theOlderSampleStaysFreshOnTheOtherReplica() {
-        scene.network.hold(packet -> packet.message() instanceof SnapshotChunk && packet.to().equals("s2"));
+        scene.network.hold(packet ->
+                packet.message() instanceof SnapshotChunk && packet.to().equals("s2"));
         scene.createSample("100%");
         scene.cluster.await("the larger sample", this::isWholeReady);
         scene.churn();

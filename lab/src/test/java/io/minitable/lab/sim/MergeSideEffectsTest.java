@@ -1,15 +1,15 @@
 package io.minitable.lab.sim;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +25,8 @@ class MergeSideEffectsTest {
             moveApart(scene);
         }
         scene.put(MIDDLE);
-        scene.network.hold(packet -> packet.method().equals(TabletAdminMethods.ABSORB) && SimulatedCluster.CONTROLLERS.contains(packet.from()));
+        scene.network.hold(packet -> packet.method().equals(TabletAdminMethods.ABSORB)
+                && SimulatedCluster.CONTROLLERS.contains(packet.from()));
         var _ = scene.cluster.control().mergeTablet(scene.table().id(), Key.of(MIDDLE));
         scene.runUntil(() -> scene.network.heldCount() > 0);
 
@@ -52,10 +53,17 @@ class MergeSideEffectsTest {
         SampleScene scene = new SampleScene(
                 2, Map.of("tablet.tick", tick, "tablet.merge_bytes", "2kb", "sample.retention", "2min"), "100%");
         long watermark = scene.watermark();
-        long tableId = scene.table().id(); CompletableFuture<String> merged = scene.cluster.operator().process().after(Duration.ofMillis(130)).thenCompose(_ -> scene.cluster.control().mergeTablet(tableId, Key.of(MIDDLE)));
+        long tableId = scene.table().id();
+        CompletableFuture<String> merged = scene.cluster
+                .operator()
+                .process()
+                .after(Duration.ofMillis(130))
+                .thenCompose(_ -> scene.cluster.control().mergeTablet(tableId, Key.of(MIDDLE)));
 
- while (!merged.isDone()) {
-            for (long key = MIDDLE; key < Workload.KEYS; key++) { var _ = scene.write(Mutation.Kind.PUT, key); }
+        while (!merged.isDone()) {
+            for (long key = MIDDLE; key < Workload.KEYS; key++) {
+                var _ = scene.write(Mutation.Kind.PUT, key);
+            }
             scene.world.runFor(Duration.ofMillis(5));
         }
         scene.runSeconds(2);

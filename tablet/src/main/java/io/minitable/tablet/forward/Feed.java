@@ -94,9 +94,11 @@ final class Feed {
     }
 
     /** Whether the log could still bring some keys up from a frontier below this time. */
-boolean needsChangesBefore(Source source, long time) { return lowestFrontier(source.keys, source.storedFrom, time).isPresent(); }
+    boolean needsChangesBefore(Source source, long time) {
+        return lowestFrontier(source.keys, source.storedFrom, time).isPresent();
+    }
 
-/** The keys that no log reaches back for, in order. */
+    /** The keys that no log reaches back for, in order. */
     List<KeyRange> needingSnapshot(Source source) {
         KeyRangeMap<Boolean> needy = new KeyRangeMap<>();
         for (Part<Long> part : frontiers.within(source.keys)) {

@@ -83,12 +83,16 @@ public final class Forwarder {
     }
 
     /** Whether a sample replica that answers has yet to get changes of this tablet from before a time. */
-public boolean owesChangesBefore(long tabletId, long time) {
-return peers().stream().flatMap(peer -> peer.feeds().stream()).filter(feed -> feed.id().tabletId() == tabletId)
-.anyMatch(feed -> feed.source(context.tablets()).filter(source -> feed.needsChangesBefore(source, time)).isPresent());
-}
+    public boolean owesChangesBefore(long tabletId, long time) {
+        return peers().stream()
+                .flatMap(peer -> peer.feeds().stream())
+                .filter(feed -> feed.id().tabletId() == tabletId)
+                .anyMatch(feed -> feed.source(context.tablets())
+                        .filter(source -> feed.needsChangesBefore(source, time))
+                        .isPresent());
+    }
 
-@SuppressWarnings("ReferenceEquality") // The list is the same until something changes.
+    @SuppressWarnings("ReferenceEquality") // The list is the same until something changes.
     private void tick() {
         List<LocalTablet> leading = context.tablets().leading();
         if (leading != plannedTablets || cluster.catalog().version() != plannedVersion) {

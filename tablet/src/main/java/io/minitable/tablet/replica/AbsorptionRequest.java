@@ -45,12 +45,15 @@ final class AbsorptionRequest {
                 .setFrozenTabletId(frozen.id())
                 .setSource(environment.self())
                 .build();
-        environment.rpc().call(voter.getAddress(), TabletAdminMethods.ABSORB, request, TIMEOUT).whenComplete((answer, failure) -> {
-            if (failure == null && answer.hasTablet()) {
-                frozen.noteNeighbour(Replica.route(answer.getTablet(), voter.getId()));
-            } else {
-                environment.loop().schedule(PAUSE, this::ask);
-            }
-        });
+        environment
+                .rpc()
+                .call(voter.getAddress(), TabletAdminMethods.ABSORB, request, TIMEOUT)
+                .whenComplete((answer, failure) -> {
+                    if (failure == null && answer.hasTablet()) {
+                        frozen.noteNeighbour(Replica.route(answer.getTablet(), voter.getId()));
+                    } else {
+                        environment.loop().schedule(PAUSE, this::ask);
+                    }
+                });
     }
 }

@@ -1,7 +1,5 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.protocol.TabletDescriptor;
-import java.util.function.BiPredicate;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
@@ -10,6 +8,7 @@ import io.minitable.protocol.Empty;
 import io.minitable.protocol.FrozenState;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletDescriptor;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,9 +43,9 @@ public final class Merger {
     private static final Duration POLL = Duration.ofMillis(5);
 
     /** The longest that each half waits for the samples to get the changes that the merged log will lack. */
-private static final Duration FORWARDING = Duration.ofSeconds(3);
+    private static final Duration FORWARDING = Duration.ofSeconds(3);
 
-/** The controllers have this long to remove a replica that is in the way, and that nothing here can explain. */
+    /** The controllers have this long to remove a replica that is in the way, and that nothing here can explain. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final Environment environment;
@@ -58,7 +58,7 @@ private static final Duration FORWARDING = Duration.ofSeconds(3);
     private final Counter merges;
     private final Set<Long> absorbingIds = new HashSet<>();
     private final Map<Long, Long> blockedSinceNanos = new HashMap<>();
-private BiPredicate<Long, Long> owesChangesBefore = (_, _) -> false;
+    private BiPredicate<Long, Long> owesChangesBefore = (_, _) -> false;
 
     public Merger(
             Environment environment,
@@ -86,9 +86,11 @@ private BiPredicate<Long, Long> owesChangesBefore = (_, _) -> false;
     }
 
     /** Names who says, given a tablet's id and a time, whether a sample still lacks its changes from before then. */
-public void waitForSamplesWith(BiPredicate<Long, Long> test) { owesChangesBefore = test; }
+    public void waitForSamplesWith(BiPredicate<Long, Long> test) {
+        owesChangesBefore = test;
+    }
 
-/** Freezes the tablet, or gives the key at which it must first be split. Writes wait while it is measured. */
+    /** Freezes the tablet, or gives the key at which it must first be split. Writes wait while it is measured. */
     public CompletableFuture<Optional<Key>> freeze(Replica leader, TabletDescriptor left) {
         Proposer proposer = leader.proposer();
         long term = leader.group().term();
@@ -107,7 +109,7 @@ public void waitForSamplesWith(BiPredicate<Long, Long> test) { owesChangesBefore
                                 "tablet " + leader.id() + " has too many recent requests to merge");
                     }
                     return proposer.command(TabletCommand.newBuilder().setFreeze(Empty.getDefaultInstance()))
-.thenRun(new AbsorptionRequest(environment, leader, left)::start)
+                            .thenRun(new AbsorptionRequest(environment, leader, left)::start)
                             .thenApply(_ -> cut);
                 }));
     }
@@ -117,18 +119,22 @@ public void waitForSamplesWith(BiPredicate<Long, Long> test) { owesChangesBefore
         if (replica == null || !replica.isFrozen()) {
             throw SqlState.UNAVAILABLE.error("tablet " + request.getTabletId() + " is not frozen on this node");
         }
-        return read(replica, view -> Absorption.read(view, maxBytes)).thenCompose(state -> onceForwarded(replica, state)); }
+        return read(replica, view -> Absorption.read(view, maxBytes))
+                .thenCompose(state -> onceForwarded(replica, state));
+    }
 
-/** A snapshot would take the place of a sample's recent history, on both its replicas at once. */
-private CompletableFuture<FrozenState> onceForwarded(Replica half, FrozenState state) {
-long deadlineNanos = environment.loop().nanoTime() + FORWARDING.toNanos();
-return awaitForwarded(half.id(), new Absorption(state).changesFrom(), deadlineNanos).thenApply(_ -> state);
-}
+    /** A snapshot would take the place of a sample's recent history, on both its replicas at once. */
+    private CompletableFuture<FrozenState> onceForwarded(Replica half, FrozenState state) {
+        long deadlineNanos = environment.loop().nanoTime() + FORWARDING.toNanos();
+        return awaitForwarded(half.id(), new Absorption(state).changesFrom(), deadlineNanos)
+                .thenApply(_ -> state);
+    }
 
-private CompletableFuture<Void> awaitForwarded(long tabletId, long time, long deadlineNanos) {
-return owesChangesBefore.test(tabletId, time) && environment.loop().nanoTime() - deadlineNanos < 0
-? environment.loop().after(POLL).thenCompose(_ -> awaitForwarded(tabletId, time, deadlineNanos)) : Futures.done();
-}
+    private CompletableFuture<Void> awaitForwarded(long tabletId, long time, long deadlineNanos) {
+        return owesChangesBefore.test(tabletId, time) && environment.loop().nanoTime() - deadlineNanos < 0
+                ? environment.loop().after(POLL).thenCompose(_ -> awaitForwarded(tabletId, time, deadlineNanos))
+                : Futures.done();
+    }
 
     private <T> CompletableFuture<T> read(Replica replica, Function<FrozenTablet, T> reading) {
         FrozenTablet view = replica.view();
@@ -153,7 +159,8 @@ return owesChangesBefore.test(tabletId, time) && environment.loop().nanoTime() -
                 .rpc()
                 .call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, FETCH_TIMEOUT)
                 .thenCompose(state -> onceForwarded(leader, state))
-.thenCompose(state -> new Absorption(state).fits(leader.tablet().record()) && !replicas.isFenced(request.getFrozenTabletId())
+                .thenCompose(state -> new Absorption(state).fits(leader.tablet().record())
+                                && !replicas.isFenced(request.getFrozenTabletId())
                         ? leader.proposer()
                                 .holdingWrites(() -> leader.proposer()
                                         .command(TabletCommand.newBuilder().setAbsorb(state)))

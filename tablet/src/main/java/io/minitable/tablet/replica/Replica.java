@@ -53,7 +53,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private @Nullable Prepared prepared;
     private LeaderChecks.@Nullable Verdict verdict;
     private @Nullable TabletRoute neighbour;
-private boolean retired;
+    private boolean retired;
     private boolean withdrawn;
 
     /** The entry that is to be applied next. */
@@ -184,14 +184,22 @@ private boolean retired;
     }
 
     /** Where it sends clients. A frozen one knows that only once the tablet that was to absorb it has answered. */
-public Optional<TabletRoute> redirect() { return isFrozen() ? Optional.ofNullable(neighbour) : Optional.of(route()); }
+    public Optional<TabletRoute> redirect() {
+        return isFrozen() ? Optional.ofNullable(neighbour) : Optional.of(route());
+    }
 
-public TabletRoute route() { return route(descriptor(), group().leader().map(NodeRef::getId).orElse(0L)); }
+    public TabletRoute route() {
+        return route(descriptor(), group().leader().map(NodeRef::getId).orElse(0L));
+    }
 
-void noteNeighbour(TabletRoute route) { neighbour = route; }
+    void noteNeighbour(TabletRoute route) {
+        neighbour = route;
+    }
 
-static TabletRoute route(TabletDescriptor descriptor, long leaderId) {
-return TabletRoute.newBuilder().setTabletId(descriptor.getTabletId()).setTableId(descriptor.getTableId())
+    static TabletRoute route(TabletDescriptor descriptor, long leaderId) {
+        return TabletRoute.newBuilder()
+                .setTabletId(descriptor.getTabletId())
+                .setTableId(descriptor.getTableId())
                 .setKeys(descriptor.getKeys())
                 .setEpoch(descriptor.getVersion())
                 .addAllReplicas(descriptor.getVotersList())

@@ -131,7 +131,9 @@ public final class AdminService {
         }
         boolean wanted =
                 !leader.isFrozen() && !leader.isSealed() && leader.range().equals(Messages.range(request.getKeys()));
-        return (wanted ? merger.freeze(leader, request.getLeft()) : CompletableFuture.completedFuture(Optional.<Key>empty()))
+        return (wanted
+                        ? merger.freeze(leader, request.getLeft())
+                        : CompletableFuture.completedFuture(Optional.<Key>empty()))
                 .thenApply(cut -> FreezeTabletResponse.newBuilder()
                         .setTablet(leader(leader.id()).descriptor())
                         .setCutKey(cut.orElse(Key.EMPTY).toByteString())

@@ -3,7 +3,6 @@ package io.minitable.tablet.server;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Redirect;
-import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +25,6 @@ final class Redirects {
                         Stream.concat(Stream.ofNullable(replicas.serving(tabletId)), replicas.serving(tableId, keys))
                                 // One that waits for a snapshot may know newer members than its range goes with.
                                 .filter(replica -> replica.tableId() == tableId
-                                        
                                         && !replica.isSuperseded()
                                         && replica.group().status().hasState())
                                 .distinct()

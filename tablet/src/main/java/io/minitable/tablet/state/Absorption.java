@@ -26,7 +26,9 @@ public final class Absorption {
     private static final long VERSION_STEP = 1_000_000;
 
     /** How far back the change log is taken, in turn, until it fits. A sample that is further behind gets a snapshot. */
-    private static final long[] LOG_SPANS_MICROS = {Long.MAX_VALUE, 60 * Micros.PER_SECOND, 5 * Micros.PER_SECOND, Micros.PER_SECOND, Micros.PER_SECOND / 5};
+    private static final long[] LOG_SPANS_MICROS = {
+        Long.MAX_VALUE, 60 * Micros.PER_SECOND, 5 * Micros.PER_SECOND, Micros.PER_SECOND, Micros.PER_SECOND / 5
+    };
 
     private final FrozenState state;
     private final TabletRecord right;
@@ -66,9 +68,11 @@ public final class Absorption {
     }
 
     /** A sample replica with a frontier below this time needs a snapshot after the merge, in the keys of either half. */
-public long changesFrom() { return Math.min(progress.getUnchangedSince(), right.getLogFrom()); }
+    public long changesFrom() {
+        return Math.min(progress.getUnchangedSince(), right.getLogFrom());
+    }
 
-TabletProgress progress() {
+    TabletProgress progress() {
         return progress;
     }
 
