@@ -122,7 +122,8 @@ final class Listings {
             return "unavailable";
         } else if (tablet.getFrozen()) {
             return "merging";
-        } else if (tablets.status(tablet.getTabletId()).move != null || TabletChanges.isHalfMoved(tablet)) {
+        } else if (tablets.status(tablet.getTabletId()).move != null
+                || TabletChanges.isHalfMoved(tablet, term.settings())) {
             return "moving";
         }
         boolean whole = tablet.getVotersCount() >= term.settings().tabletReplicas()

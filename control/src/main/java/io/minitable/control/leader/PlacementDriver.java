@@ -105,7 +105,7 @@ final class PlacementDriver {
                     status.hotFor(policy, term.nowNanos()),
                     table.tablets().size(),
                     picture.servers.size());
-            if (TabletChanges.isHalfMoved(tablet) && changes.isIdle(tablet)) {
+            if (TabletChanges.isHalfMoved(tablet, term.settings()) && changes.isIdle(tablet)) {
                 changes.settle(tablet);
             } else if (verdict != SplitPolicy.Verdict.KEEP && splits < MAX_SPLITS_PER_PASS && changes.isIdle(tablet)) {
                 splits += split(tablet, status.report(), verdict) ? 1 : 0;

@@ -86,7 +86,7 @@ final class PlacementOperations {
         if (source < 0) {
             return afterSourceLeft(tablet, request, targetId);
         }
-        if (wanted.contains(targetId) && TabletChanges.hasSpareVoter(tablet)) {
+        if (wanted.contains(targetId) && TabletChanges.hasSpareVoter(tablet, term.settings())) {
             return Operation.waiting(request.getFromNode() + " still votes");
         }
         if (wanted.contains(targetId)) {

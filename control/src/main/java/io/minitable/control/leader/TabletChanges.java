@@ -117,12 +117,12 @@ final class TabletChanges {
     }
 
     /** Whether the members are those of a step in the middle of a move. */
-    static boolean isHalfMoved(TabletDescriptor tablet) {
-        return tablet.getLearnersCount() > 0 || hasSpareVoter(tablet);
+    static boolean isHalfMoved(TabletDescriptor tablet, ControlSettings settings) {
+        return tablet.getLearnersCount() > 0 || hasSpareVoter(tablet, settings);
     }
 
-    static boolean hasSpareVoter(TabletDescriptor tablet) {
-        return tablet.getVotersCount() > Members.MAX_VOTERS;
+    static boolean hasSpareVoter(TabletDescriptor tablet, ControlSettings settings) {
+        return tablet.getVotersCount() > Members.MAX_VOTERS || tablet.getVotersCount() == settings.tabletReplicas() + 1;
     }
 
     /** Finishes or undoes a move that was given up, or begun under another leader of the controllers. */

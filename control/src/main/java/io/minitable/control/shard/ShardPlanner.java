@@ -135,15 +135,21 @@ public final class ShardPlanner {
         if (isReady(shard, staying, shard)) {
             replicas.removeIf(node -> !staying.contains(node) && isReplaced(node, staying));
             if (staying.size() > REPLICAS) {
-                replicas.remove(mostCrowded(staying.subList(0, REPLICAS), staying));
+                // The newcomer is last. If it is down it may have no copy, and the move is given up.
+                replicas.remove(
+                        servers.server(staying.getLast()).up()
+                                ? mostCrowded(staying.subList(0, REPLICAS), staying)
+                                : staying.getLast());
             }
         }
         return shard.toBuilder().clearReplicas().addAllReplicas(replicas).build();
     }
 
-    /** A server that is gone may yet come back with its files, so it keeps its place until another has taken it. */
+    /** A server that is gone may yet come back with its files, so it keeps its place until another has taken it. One that is down has not. */
     private boolean isReplaced(NodeRef leaving, List<NodeRef> staying) {
-        return staying.size() >= REPLICAS || servers.server(leaving).draining();
+        int current = up(staying).size();
+        return current >= REPLICAS
+                || (current == staying.size() && servers.server(leaving).draining());
     }
 
     /** The first to give up among the candidates: one that is down, else shares a host, else has the most load. */
@@ -155,15 +161,22 @@ public final class ShardPlanner {
                         .thenComparingInt(servers::load));
     }
 
+    /** The new shard must not rest on fewer servers than the old one does. */
     private boolean isReady(ShardDescriptor child, ShardDescriptor parent) {
+        int needed = Math.min(
+                Math.min(REPLICAS, child.getReplicasCount()),
+                up(parent.getReplicasList()).size());
         return (handover.readyBands().isEmpty() && child.getReplicasCount() == 0)
-                || isReady(child, child.getReplicasList(), parent);
+                || (up(child.getReplicasList()).size() >= needed && isReady(child, child.getReplicasList(), parent));
     }
 
     /** Whether there is a replica that is up, and all those that are up can take over. */
     private boolean isReady(ShardDescriptor shard, List<NodeRef> replicas, ShardDescriptor old) {
-        List<NodeRef> up =
-                replicas.stream().filter(node -> servers.server(node).up()).toList();
+        List<NodeRef> up = up(replicas);
         return !up.isEmpty() && up.stream().allMatch(node -> handover.canTakeOver(shard, node, old));
+    }
+
+    private List<NodeRef> up(List<NodeRef> replicas) {
+        return replicas.stream().filter(node -> servers.server(node).up()).toList();
     }
 }

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sample shards split, move, are rebuilt and are audited, under load. */
 class SampleShardsTest {
@@ -65,6 +67,40 @@ class SampleShardsTest {
 
         assertThat(names(scene.shards().getFirst().getReplicasList())).containsExactlyInAnyOrder("s2", "s3");
         scene.runUntil(() -> scene.cluster.node("s1").disks().samples().shards().isEmpty());
+        scene.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drain", "split", "balance"})
+    void aServerThatDiesBeforeItHasACopyTakesNoGoodReplicasPlace(String cause) {
+        boolean balances = cause.equals("balance");
+        SampleScene scene = new SampleScene(
+                2, Map.of("controller.balance", balances ? "on" : "off", "controller.repair_after", "1min"), "100%");
+        if (balances) {
+            scene.world.await(scene.cluster.samples().splitShard(TABLE, Key.of(20L)));
+        }
+        scene.network.hold(packet -> packet.to().equals("s3") && !packet.from().startsWith("c"));
+        scene.cluster.add("s3", NodeRole.SAMPLE);
+        if (!balances) {
+            scene.cluster.awaitHealthy();
+            var _ = cause.equals("drain")
+                    ? scene.cluster.control().drainNode("s1")
+                    : scene.cluster.samples().splitShard(TABLE, Key.of(20L));
+        }
+        scene.runUntil(() -> scene.shards().stream()
+                .anyMatch(shard -> names(shard.getReplicasList()).contains("s3")));
+        scene.cluster.node("s3").crash();
+        scene.network.loseHeld();
+        scene.stopHolding();
+        scene.runSeconds(20);
+
+        assertThat(scene.shards())
+                .filteredOn(shard -> !shard.getBuilding())
+                .allSatisfy(shard -> assertThat(names(shard.getReplicasList())).contains("s1", "s2"));
+        scene.cluster.node("s3").restart();
+        scene.cluster.await(
+                "the change to end",
+                () -> scene.shards().stream().allMatch(shard -> !shard.getBuilding() && shard.getReplicasCount() == 2));
         scene.finish();
     }
 
