@@ -12,6 +12,7 @@ import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides what the rows that pass some conditions stand for, and casts doubt on conditions that use estimates. */
 record CheckFilters(Scaling scaling, ScalarReader reader) {
@@ -59,11 +60,29 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         }
         Relation passed =
                 Conditions.filter(picksByOwnEstimate ? ThinGroups.doubtedForEachRow(input, scaling) : input, rewritten);
+        for (Scalar condition : conditions) {
+            Optional<Long> places = placesKeptBy(condition);
+            if (places.isPresent()) {
+                passed = ThinGroups.winners(passed, rows.support(), places.get(), scaling);
+            }
+        }
         Optional<Probe.Test> lookup = Lookups.testOf(rows, conditions, reader, List.of());
         if (lookup.isPresent()) {
             passed = Lookups.tested(passed, lookup.get());
         }
         return new Lineage(passed, shape, rows.key(), rows.meanings(), readsSample, rows.support()).given(conditions);
+    }
+
+    /** How many places of each ranking the condition keeps, if it keeps the first of a {@link Kind#CONTEST}. */
+    private Optional<Long> placesKeptBy(Scalar condition) {
+        return Conditions.comparison(condition)
+                .filter(test -> Set.of("=", "<", "<=").contains(test.operator())
+                        && test.constant() instanceof Number
+                        && reader.read(test.operand()).meaning().kind() == Kind.CONTEST)
+                .map(test -> test.operator().equals("=")
+                        ? 1
+                        : ((Number) test.constant()).longValue()
+                                - (test.operator().equals("<") ? 1 : 0));
     }
 
     private static boolean isNullTest(Scalar condition) {

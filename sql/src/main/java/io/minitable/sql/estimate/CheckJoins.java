@@ -194,8 +194,8 @@ record CheckJoins(Estimator estimator) {
     private static RowKey commonKey(JoinKind kind, Lineage left, Lineage right) {
         RowKey merged = left.key().merged(right.key());
         RowKey columns = switch (kind) {
-            case LEFT -> left.key();
-            case RIGHT -> right.key();
+            case LEFT -> left.key().beside(right.key());
+            case RIGHT -> right.key().beside(left.key());
             case FULL -> left.key().coalesced(right.key());
             default -> merged;
         };

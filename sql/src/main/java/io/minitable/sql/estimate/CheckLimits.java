@@ -63,7 +63,10 @@ record CheckLimits(Scaling scaling) {
     private Lineage ofGroups(Limit limit, Lineage input) {
         if (!(input.relation() instanceof Sort sort && ranksFromTheTop(sort, input))) {
             Probe.Test test = limit.offset() > 0 ? Probe.Test.FILLED : Probe.Test.FILLED_IF_TESTED;
-            return limited(limit, ThinGroups.picked(input, test));
+            Lineage first = limited(limit, ThinGroups.picked(input, test));
+            return input.relation() instanceof Sort sort && favoursThinGroups(sort, input)
+                    ? first.with(ThinGroups.winners(first.relation(), first.support(), limit.count(), scaling))
+                    : first;
         }
         Variable support = input.support();
         Lineage ranked =
@@ -74,6 +77,12 @@ record CheckLimits(Scaling scaling) {
             return ranked.with(new Filter(rest, Variant.unlessThin(Constant.TRUE, Constant.TRUE, Constant.TRUE)));
         }
         return limited(limit, ThinGroups.doubted(ranked)).with(Shape.LEADING_GROUPS);
+    }
+
+    private static boolean favoursThinGroups(Sort sort, Lineage input) {
+        SortKey first = sort.keys().getFirst();
+        return first.value() instanceof Variable column
+                && input.meaningOf(column).favoursThinGroups(first.descending());
     }
 
     private static boolean ranksFromTheTop(Sort sort, Lineage input) {

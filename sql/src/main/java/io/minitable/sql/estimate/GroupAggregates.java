@@ -32,7 +32,7 @@ record GroupAggregates(ScalarReader reader) {
         Kind kind = kindOf(aggregate);
         boolean isSame = !kind.isEstimate() || reader.nested().scaling().isUniform(aggregate);
         return switch (aggregate.name()) {
-            case "min" -> isSame || kind == Kind.RANK || kind == Kind.ORDINAL;
+            case "min" -> isSame || kind.isPlace();
             case "max" -> isSame;
             default -> false;
         };

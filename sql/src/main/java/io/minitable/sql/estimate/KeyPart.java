@@ -3,7 +3,10 @@ package io.minitable.sql.estimate;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -23,12 +26,13 @@ import java.util.stream.Stream;
  *
  * @param copies the expressions that equal it and hash as it does; none once it is projected away
  * @param labels other expressions that tell its values apart, such as its text. A constant here is its only value.
+ * @param traces other columns that were computed from it, and may or may not tell its values apart
  */
-record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
-    static final KeyPart UNKNOWN = new KeyPart(Set.of(), Set.of());
+record KeyPart(Set<Scalar> copies, Set<Scalar> labels, Set<Scalar> traces) {
+    static final KeyPart UNKNOWN = new KeyPart(Set.of(), Set.of(), Set.of());
 
     static KeyPart of(Variable column) {
-        return new KeyPart(Set.of(column), Set.of());
+        return new KeyPart(Set.of(column), Set.of(), Set.of());
     }
 
     boolean isHeldBy(Scalar scalar) {
@@ -37,8 +41,21 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
 
     /** Whether rows that agree on these expressions agree on this column. */
     boolean followsFrom(List<? extends Scalar> scalars) {
-        return labels.stream().anyMatch(Constant.class::isInstance)
-                || scalars.stream().anyMatch(this::isIdentifiedBy);
+        return labels.stream().anyMatch(KeyPart::isFixed) || scalars.stream().anyMatch(this::isIdentifiedBy);
+    }
+
+    /** Whether the rows' values may make it so, as they may for {@code lower(url)}. */
+    boolean mayFollowFrom(List<? extends Scalar> scalars) {
+        return followsFrom(scalars) || scalars.stream().anyMatch(this::isTracedBy);
+    }
+
+    private boolean isTracedBy(Scalar scalar) {
+        return !scalar.type().is(PgType.BOOL)
+                && Scalars.contains(scalar, part -> traces.contains(part) || isIdentifiedBy(part));
+    }
+
+    private static boolean isFixed(Scalar value) {
+        return Trees.variables(value).isEmpty() && !Scalars.isVolatile(value);
     }
 
     private boolean isIdentifiedBy(Scalar scalar) {
@@ -56,14 +73,22 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
         SqlType from = cast.value().type();
         return cast.type().is(PgType.TEXT)
                 || cast.type().is(PgType.VARCHAR)
-                || (from.isInteger() && cast.type().is(PgType.NUMERIC));
+                || (from.isInteger()
+                        && (cast.type().is(PgType.NUMERIC) || cast.type().isInteger()));
     }
 
     private static boolean losesNothing(Call call) {
+        List<Scalar> varying = call.arguments().stream()
+                .filter(argument -> !(argument instanceof Constant constant && constant.value() != null))
+                .toList();
         return switch (call.name()) {
-            case "md5", "row key" -> true;
-            case "||" ->
-                call.type().is(PgType.TEXT) && call.arguments().stream().anyMatch(Constant.class::isInstance);
+            case "md5", "row key", "reverse" -> true;
+            case "||", "concat" -> call.type().is(PgType.TEXT) && varying.size() == 1;
+            case "+", "-" -> varying.size() == 1 && Numbers.isExact(call.type());
+            case "*" ->
+                varying.size() == 1
+                        && Numbers.isExact(call.type())
+                        && call.arguments().stream().noneMatch(Growth::isNothing);
             default -> false;
         };
     }
@@ -73,8 +98,9 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
                 columnsOf(bindings, this::isHeldBy).collect(toSet()),
                 Stream.concat(
                                 columnsOf(bindings, this::isIdentifiedBy),
-                                labels.stream().filter(Constant.class::isInstance))
-                        .collect(toSet()));
+                                labels.stream().filter(KeyPart::isFixed))
+                        .collect(toSet()),
+                columnsOf(bindings, this::isTracedBy).collect(toSet()));
     }
 
     private static Stream<Scalar> columnsOf(List<Binding> bindings, Predicate<Scalar> test) {
@@ -85,11 +111,28 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
     KeyPart given(List<Scalar> conditions) {
         return merged(new KeyPart(
                 Set.of(),
-                labelPartners(conditions).stream().map(Conditions::unwidened).collect(toSet())));
+                labelPartners(conditions).stream().map(Conditions::unwidened).collect(toSet()),
+                Set.of()));
     }
 
     KeyPart merged(KeyPart other) {
-        return new KeyPart(Set.copyOf(Sets.union(copies, other.copies)), Set.copyOf(Sets.union(labels, other.labels)));
+        return new KeyPart(union(copies, other.copies), union(labels, other.labels), union(traces, other.traces));
+    }
+
+    /** After an outer join that keeps these rows, the other side's columns are NULL in some of them. */
+    KeyPart beside(KeyPart padded) {
+        return new KeyPart(copies, labels, union(traces, padded.columns()));
+    }
+
+    private Set<Scalar> columns() {
+        return Stream.of(copies, labels, traces)
+                .flatMap(Set::stream)
+                .filter(value -> !isFixed(value))
+                .collect(toSet());
+    }
+
+    private static Set<Scalar> union(Set<Scalar> some, Set<Scalar> others) {
+        return Set.copyOf(Sets.union(some, others));
     }
 
     KeyPart coalesced(KeyPart other) {
@@ -97,11 +140,12 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels) {
                 Sets.cartesianProduct(copies, other.copies).stream()
                         .map(pair -> new Call("coalesce", pair, pair.getFirst().type()))
                         .collect(toSet()),
-                Set.of());
+                Set.of(),
+                union(columns(), other.columns()));
     }
 
     KeyPart unlabelled() {
-        return new KeyPart(copies, Set.of());
+        return new KeyPart(copies, Set.of(), columns());
     }
 
     /** The expressions that the conditions set equal to a copy of this column. */

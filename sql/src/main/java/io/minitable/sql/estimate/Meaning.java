@@ -41,6 +41,8 @@ record Meaning(
         RANK,
         /** The place of a group in some other order. */
         ORDINAL,
+        /** The place of a group by an estimate other than its size, in which thin groups come first by chance. */
+        CONTEST,
         /** The least sampled value. */
         MINIMUM,
         /** The greatest sampled value. */
@@ -54,6 +56,10 @@ record Meaning(
 
         boolean isEstimate() {
             return compareTo(TOTAL) >= 0;
+        }
+
+        boolean isPlace() {
+            return this == RANK || this == ORDINAL || this == CONTEST;
         }
 
         boolean isExtreme() {
@@ -94,6 +100,12 @@ record Meaning(
             return new Absence(List.of(new Absence.Edge(oneRow.whenAbsent, oneRow.onSource)));
         }
         return absence == null && kind == Kind.TOTAL ? Absence.OF_TOTAL : absence;
+    }
+
+    /** Whether thin groups would come first by chance, if groups were put in this order. */
+    boolean favoursThinGroups(boolean isDescending) {
+        boolean isSize = kind == Kind.TOTAL || oneRow != null;
+        return isSize ? !isDescending : kind == Kind.STATISTIC || kind == Kind.CONTEST;
     }
 
     /** The meaning beside the rows that another outer join added, where the value may be anything. */

@@ -58,6 +58,10 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         FILLED_IF_TESTED,
         /** Groups that are not thin take all the places of a top list. */
         PLACES_FILLED,
+        /** Few of the winners of a top list are thin, unless it has room for all the groups. */
+        WINNERS_FILLED,
+        /** Groups that are made of the sampled key do not nearly all have one sampled key. */
+        SEVERAL_KEYS,
         /** There are groups. */
         NOT_EMPTY,
         /** The same, under a test of stability. */
@@ -171,6 +175,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                 "the estimates are the same without thin groups, and on each half of the sample";
             case STABLE_LISTING -> "the same rows are listed without thin groups";
             case FILLED, FILLED_IF_TESTED -> "few sampled rows are in thin groups";
+            case WINNERS_FILLED -> "few of the first groups are thin";
+            case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
             case ENOUGH_KEYS, ENOUGH_KEYS_OF_GROUPS -> "enough of the keys are sampled";
@@ -202,6 +208,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         Summary whole = summaries.getLast();
         return switch (test) {
             case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
+            case WINNERS_FILLED -> Optional.of(Refusal.THIN_WINNERS).filter(_ -> ThinGroups.win(whole));
+            case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areMost(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);

@@ -13,6 +13,12 @@ public enum Refusal {
     DRIFT(
             "the answer depends on the sample's rate, so it is no fair estimate: half of the sample gives another",
             "Sampling noise decides which groups count. Use a larger sample or coarser groups"),
+    THIN_WINNERS(
+            "the first groups in this order have too few sampled rows, and lead by chance",
+            "Add HAVING minitable_sample_rows() >= 30, use a larger sample or coarser groups"),
+    LONE_KEYS(
+            "nearly every group has one sampled key, and a sample cannot tell whether it has others to scale for",
+            "Group by the primary key's own columns for exact groups, use a larger sample or coarser groups"),
     NO_WITNESS(
             "no sampled row matches, and a sample cannot tell that none exists",
             "List the count with minitable_high(count(...)), use a larger sample"),

@@ -35,7 +35,7 @@ record RepeatedRows(Scaling scaling) {
 
     /** Adds a column that is 1 in one copy of each sampled row, among the copies that agree on these expressions. */
     Marked numbered(Relation rows, List<Scalar> sameness) {
-        Marked identified = identified(rows).orElseThrow(Refusal.AGGREGATE_OF_SELECTION::error);
+        Marked identified = withKey(rows);
         Binding copy = scaling.variables()
                 .bind(
                         "copy",
@@ -48,6 +48,10 @@ record RepeatedRows(Scaling scaling) {
     }
 
     /** Adds a hash of the sampled key. */
+    Marked withKey(Relation rows) {
+        return identified(rows).orElseThrow(Refusal.AGGREGATE_OF_SELECTION::error);
+    }
+
     private Optional<Marked> identified(Relation relation) {
         if (scaling.lineageOf(relation).filter(known -> !known.shape().isRows()).isPresent()) {
             return Optional.empty();

@@ -47,6 +47,18 @@ final class RowAggregates {
         return rows;
     }
 
+    /** 1 if all of a group's sampled rows are copies of one key, and otherwise 2. */
+    Scalar sampledKeys() {
+        RepeatedRows.Marked marked = new RepeatedRows(scaling).withKey(rows);
+        rows = marked.rows();
+        return new Scalar.Raw(
+                "CASE WHEN {0} = {1} THEN 1 ELSE 2 END",
+                List.of(
+                        aggregates.add(Scalars.aggregate("min", marked.column())),
+                        aggregates.add(Scalars.aggregate("max", marked.column()))),
+                SqlType.INTEGER);
+    }
+
     /** Refuses an aggregate, as it was written, that these rows cannot be scaled for. */
     static void check(Aggregate aggregate, ScalarReader reader) {
         if (reader.read(aggregate).meaning().kind() == Kind.POSITIONAL) {

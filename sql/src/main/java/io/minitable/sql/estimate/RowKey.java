@@ -54,6 +54,11 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
         return joined(other, KeyPart::coalesced);
     }
 
+    /** The key after an outer join that keeps these rows, with a relation that has the same key. */
+    RowKey beside(RowKey padded) {
+        return joined(padded, KeyPart::beside);
+    }
+
     private RowKey map(UnaryOperator<KeyPart> change) {
         return new RowKey(parts.stream().map(change).toList(), isUnique, isSampled);
     }
@@ -70,6 +75,11 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
     /** Whether rows that agree on all of these have one key. */
     boolean followsFrom(List<? extends Scalar> scalars) {
         return parts.stream().allMatch(part -> part.followsFrom(scalars));
+    }
+
+    /** Whether these are made of all the key's columns, so that rows which agree on them may well have one key. */
+    boolean mayFollowFrom(List<? extends Scalar> scalars) {
+        return isSampled && parts.stream().allMatch(part -> part.mayFollowFrom(scalars));
     }
 
     /** Whether no two rows agree on all of these. With none, whether there is at most one row. */

@@ -9,6 +9,7 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -84,6 +85,11 @@ final class ScaleAggregates {
             results.add(new Binding(binding.variable(), result.scalar()));
         }
         boolean isCountable = !isExact && input.shape() != Shape.SELECTION;
+        boolean mayHoldOneKey = isCountable && !scaling.rate().isWhole() && !keys.isEmpty() && mayScaleOneKey(keys);
+        Variable sampledKeys =
+                mayHoldOneKey && input.shape().isRows() && !input.key().isUnique()
+                        ? addSampledKeys(results, ofRows)
+                        : null;
         Variable support = isCountable ? addSupport(results) : null;
         Relation relation = aggregates.over(doubted(ofRows.rows()), keys, aggregation.groupingSets(), results);
         if (dependsOnGrouping && input.shape() == Shape.GROUPS) {
@@ -91,6 +97,15 @@ final class ScaleAggregates {
         }
         if (!isDistinct && !isByKey && (mergesRows || !isExact)) {
             relation = probed(relation, keys, support);
+        }
+        if (mergesRows && input.shape().isGroups() && hasLoneKeysTest()) {
+            relation = LoneKeys.untested(relation);
+        }
+        if (mayHoldOneKey && support != null) {
+            relation = LoneKeys.tested(relation, LoneKeys.isLone(sampledKeys == null ? support : sampledKeys));
+            relation = sampledKeys == null
+                    ? relation
+                    : new Project(relation, Binding.passThrough(Trees.append(aggregation.columns(), support)));
         }
         if (isExact) {
             RowKey key = isByKey ? new RowKey(input.key().projected(keys).parts(), true, true) : keyOf(aggregation);
@@ -108,6 +123,24 @@ final class ScaleAggregates {
                 && (groupingSets.isEmpty()
                         ? key.followsFrom(Binding.variables(keys))
                         : groupingSets.stream().anyMatch(key::followsFrom));
+    }
+
+    /** Whether totals are scaled in groups that are made of the sampled key, or of other such groups. */
+    private boolean mayScaleOneKey(List<Binding> keys) {
+        return meanings.values().stream().anyMatch(meaning -> meaning.kind() == Kind.TOTAL)
+                && (input.shape().isRows()
+                        ? input.key()
+                                .mayFollowFrom(keys.stream().map(Binding::value).toList())
+                        : hasLoneKeysTest());
+    }
+
+    private boolean hasLoneKeysTest() {
+        return Probe.allIn(input.relation()).stream().anyMatch(probe -> probe.test() == Probe.Test.SEVERAL_KEYS);
+    }
+
+    private Variable addSampledKeys(List<Binding> results, RowAggregates ofRows) {
+        results.add(scaling.variables().bind("keys", ofRows.sampledKeys()));
+        return results.getLast().variable();
     }
 
     private Shape shapeOf(List<Binding> keys) {
@@ -210,7 +243,7 @@ final class ScaleAggregates {
             meaning = reader.read(written.arguments().getFirst()).meaning();
         } else if (ofGroups.carriesLabel(written)) {
             Kind kind = reader.read(written).meaning().kind();
-            meaning = kind == Kind.RANK || kind == Kind.ORDINAL ? Meaning.of(Kind.ORDINAL) : Meaning.STATISTIC;
+            meaning = kind.isPlace() ? Meaning.of(Kind.ORDINAL) : Meaning.STATISTIC;
             if (!kind.isEstimate()) {
                 scaling.noteUnscaled(written.name());
             }

@@ -16,12 +16,14 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Scales a count or sum over a window of sampled rows, as an aggregation would be. Over groups, a window may rank them,
@@ -68,7 +70,9 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         }
         columns.addAll(Binding.passThrough(
                 Optional.ofNullable(input.support()).stream().toList()));
-        Relation rows = new Project(withPartitionsDoubted(new Windowing(doubted(written), windows), written), columns);
+        Relation rows = new Project(
+                withLoneKeysTested(withPartitionsDoubted(new Windowing(doubted(written), windows), written), windows),
+                columns);
         for (Binding binding : windowing.windows()) {
             rows = probed(rows, binding.variable(), (Window) binding.value());
         }
@@ -115,6 +119,52 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                 rows = ThinGroups.doubted(
                         ThinGroups.filled(Probe.Test.FILLED_IF_TESTED, sized, size.variable(), Scalars.integer(1)),
                         size.variable());
+            }
+        }
+        return rows;
+    }
+
+    /** What the rows that a window's function takes in have in common. */
+    private static List<Scalar> sharedBy(Window window) {
+        Frame<Scalar> frame = window.frame();
+        boolean isOfPeers = frame != null
+                && frame.unit() != Frame.Unit.ROWS
+                && frame.start().position() == Frame.Position.CURRENT_ROW
+                && frame.end().position() == Frame.Position.CURRENT_ROW
+                && !POSITIONAL.contains(window.function().name())
+                && !RELATIVE.contains(window.function().name());
+        return isOfPeers ? peerKeys(window) : window.partition();
+    }
+
+    private static List<Scalar> peerKeys(Window window) {
+        return Stream.concat(
+                        window.partition().stream(), window.order().stream().map(SortKey::value))
+                .toList();
+    }
+
+    /** A scaled window whose partition, or whose narrow frame, is made of the sampled key may hold only the row itself. */
+    private Relation withLoneKeysTested(Relation windowed, List<Binding> windows) {
+        Lineage input = reader.input();
+        Relation rows = windowed;
+        for (Binding binding : windows) {
+            Window window = (Window) binding.value();
+            Frame<Scalar> frame = window.frame();
+            boolean isNarrow = frame != null && frame.unit() != Frame.Unit.ROWS && isBounded(frame);
+            List<Scalar> keys = isNarrow ? peerKeys(window) : window.partition();
+            if (input.shape().isRows()
+                    && !scaling.rate().isWhole()
+                    && ScaleAggregates.TOTALS.contains(window.function().name())
+                    && !isMoving(window, input.shape())
+                    && !input.key().followsFrom(sharedBy(window))
+                    && input.key().mayFollowFrom(keys)) {
+                Binding size = scaling.variables()
+                        .bind(
+                                "keys",
+                                isNarrow && frame != null && frame.unit() == Frame.Unit.RANGE
+                                        ? new Window(
+                                                Aggregates.countRows(null), window.partition(), window.order(), frame)
+                                        : new Window(Aggregates.countRows(null), keys, List.of(), null));
+                rows = LoneKeys.tested(new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()));
             }
         }
         return rows;
@@ -169,7 +219,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
     private ScalarReader.Read estimate(Window window, Meaning operands, Variable computed) {
         Lineage input = reader.input();
         if (input.shape() == Shape.COMPLETE
-                || (input.shape() == Shape.ROWS && input.key().followsFrom(window.partition()))) {
+                || (input.shape() == Shape.ROWS && input.key().followsFrom(sharedBy(window)))) {
             return new ScalarReader.Read(computed, operands.kind().isEstimate() ? Meaning.STATISTIC : Meaning.EXACT);
         }
         Aggregate function = window.function();
@@ -223,8 +273,12 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         boolean isFromTheTop = !window.order().isEmpty()
                 && window.order().getFirst().descending()
                 && reader.read(window.order().getFirst().value()).meaning().kind() == Kind.TOTAL;
+        boolean isContest = window.order().stream()
+                .filter(key -> !window.partition().contains(key.value()))
+                .limit(1)
+                .anyMatch(key -> reader.read(key.value()).meaning().favoursThinGroups(key.descending()));
         return support == null || !isFromTheTop
-                ? new ScalarReader.Read(computed, Meaning.of(Kind.ORDINAL))
+                ? new ScalarReader.Read(computed, Meaning.of(isContest ? Kind.CONTEST : Kind.ORDINAL))
                 : new ScalarReader.Read(
                         Variant.unlessThin(computed, ThinGroups.isThin(support), Scalars.integer(LAST_RANK)),
                         Meaning.of(Kind.RANK));
@@ -246,9 +300,11 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
     /** Whether the frame is a stretch of neighbours. A range of values over sampled rows is not: it is thinned out. */
     private static boolean isMoving(Window window, Shape shape) {
         Frame<Scalar> frame = window.frame();
-        return frame != null
-                && (frame.unit() == Frame.Unit.ROWS || !shape.isRows())
-                && frame.start().position() != Frame.Position.UNBOUNDED_PRECEDING
+        return frame != null && (frame.unit() == Frame.Unit.ROWS || !shape.isRows()) && isBounded(frame);
+    }
+
+    private static boolean isBounded(Frame<Scalar> frame) {
+        return frame.start().position() != Frame.Position.UNBOUNDED_PRECEDING
                 && frame.end().position() != Frame.Position.UNBOUNDED_FOLLOWING;
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -12,6 +13,7 @@ import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Casts doubt on groups with few sampled rows. They stand for groups of many sizes, and for others that the sample lacks,
@@ -20,6 +22,9 @@ import java.util.List;
 final class ThinGroups {
     /** A group with fewer sampled rows is thin. */
     static final long ROWS = 10;
+
+    /** One rare group among ten winners spoils no list. */
+    private static final double MOST_THIN_WINNERS = 0.25;
 
     private static final Scalar FALSE = new Constant(false, SqlType.BOOLEAN);
 
@@ -83,15 +88,32 @@ final class ThinGroups {
 
     /** Asks that so many of the groups are not thin. */
     static Relation fillingPlaces(Relation groups, Scalar support, long places) {
-        Scalar isFilled = new Scalar.Raw("CAST(NOT ({0}) AS INTEGER)", List.of(isThin(support)), SqlType.INTEGER);
-        return Probe.of(Probe.Test.PLACES_FILLED, groups, List.of(), List.of(isFilled), List.of(Numbers.real((double)
-                        places)))
-                .attached();
+        return inPlaces(Probe.Test.PLACES_FILLED, groups, support, places);
     }
 
     /** Judges what {@link #fillingPlaces} asks. */
     static boolean fillPlaces(Summary summary) {
-        return summary.total(0) >= Math.max(1, summary.total(1));
+        return summary.total(0) - summary.total(1) >= Math.max(1, summary.total(2));
+    }
+
+    /** Asks that few of the groups that have won so many places are thin. On the whole table they have won fairly. */
+    static Relation winners(Relation groups, @Nullable Variable support, long places, Scaling scaling) {
+        return support == null || places == Long.MAX_VALUE || scaling.rate().isWhole()
+                ? groups
+                : inPlaces(Probe.Test.WINNERS_FILLED, groups, support, places);
+    }
+
+    /** Judges what {@link #winners} asks. With fewer groups than places, none has lost. */
+    static boolean win(Summary summary) {
+        return summary.total(0) >= summary.total(2) && summary.total(1) > MOST_THIN_WINNERS * summary.total(0);
+    }
+
+    /** Its summary has the number of groups, of thin ones, and of places. */
+    private static Relation inPlaces(Probe.Test test, Relation groups, Scalar support, long places) {
+        List<Scalar> counts = List.of(
+                Scalars.integer(1), new Scalar.Raw("CAST({0} AS INTEGER)", List.of(isThin(support)), SqlType.INTEGER));
+        return Probe.of(test, groups, List.of(), counts, List.of(Numbers.real((double) places)))
+                .attached();
     }
 
     /** Judges what {@link #filled} asks. */

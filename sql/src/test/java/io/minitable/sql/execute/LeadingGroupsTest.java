@@ -63,7 +63,7 @@ class LeadingGroupsTest extends OnCrawlTables {
         int shards = random.nextInt(1, 6);
 
         PreparedQuery query = tables.prepare(first, rate);
-        Plan plan = query.plan(1L);
+        Plan plan = unchecked(query);
         List<Read> everything = plan.reads().stream()
                 .map(Read.Partial.class::cast)
                 .<Read>map(LeadingGroupsTest::withoutLeaders)
@@ -71,6 +71,12 @@ class LeadingGroupsTest extends OnCrawlTables {
         assertThat(Crawl.comparable(first, tables.run(query, plan, shards)))
                 .as("%s at %s on %d shards", first, rate, shards)
                 .isEqualTo(Crawl.comparable(first, tables.run(query, new Plan(everything, plan.finalQuery()), shards)));
+    }
+
+    /** Many of these lists are won by thin groups, and would be refused. The rounds must find them all the same. */
+    private static Plan unchecked(PreparedQuery query) {
+        Plan plan = query.plan(1L);
+        return new Plan(plan.reads(), PreparedQuery.unprobed(plan.finalQuery()));
     }
 
     private static Read.Partial withoutLeaders(Read.Partial read) {
@@ -94,7 +100,8 @@ class LeadingGroupsTest extends OnCrawlTables {
         for (String rate : List.of("100%", "50%")) {
             tables.run(sql.replaceAll("(HAVING|ORDER BY).*", ""), rate, 2);
             long all = tables.rowsShipped();
-            tables.run(sql, rate, 2);
+            PreparedQuery query = tables.prepare(sql, rate);
+            tables.run(query, unchecked(query), 2);
             assertThat(tables.rowsShipped()).as(rate).isLessThan(all / 2);
         }
     }

@@ -1,0 +1,53 @@
+package io.minitable.sql.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Thin groups have the most extreme averages by chance, so a top list that they win is refused. */
+class TopListsTest extends OnCrawlTables {
+    private static final String HOSTS = "SELECT host, avg(score) a, count(*) n, %s r FROM docs GROUP BY 1";
+
+    static Stream<String> noise() {
+        return Stream.of(
+                "SELECT host, avg(score) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 10",
+                "SELECT host FROM docs GROUP BY 1 ORDER BY 100.0 * count(*) FILTER (WHERE ok) / count(*), 1 LIMIT 1",
+                "SELECT host, percentile_disc(0.5) WITHIN GROUP (ORDER BY cost) FROM docs GROUP BY 1 ORDER BY 2 LIMIT 5",
+                "SELECT host, count(*) FROM docs GROUP BY 1 ORDER BY 2, 1 LIMIT 5",
+                "SELECT host FROM (%s) t WHERE r <= 10"
+                        .formatted(HOSTS.formatted("rank() OVER (ORDER BY avg(score) DESC)")),
+                "SELECT host FROM (%s) t ORDER BY r LIMIT 10"
+                        .formatted(HOSTS.formatted("rank() OVER (ORDER BY avg(score))")),
+                "SELECT host FROM (%s) t WHERE n > 0 ORDER BY a LIMIT 10".formatted(HOSTS.formatted("1")),
+                "SELECT DISTINCT ON (lang) lang, host FROM docs GROUP BY 1, 2 ORDER BY lang, avg(score) DESC");
+    }
+
+    @ParameterizedTest
+    @MethodSource("noise")
+    void oneThatThinGroupsWinIsRefused(String sql) {
+        EstimatesTest.assertRefused(sql);
+        assertThat(tables.run(sql, "100%", 2)).hasSameSizeAs(tables.unsplit(sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT lang, round(avg(bytes)::numeric / 3, 1) FROM docs # GROUP BY 1 ORDER BY 2 DESC LIMIT 4",
+                "SELECT host, avg(score) FROM docs # GROUP BY 1 HAVING minitable_sample_rows() >= 10 ORDER BY 2 DESC, 1 LIMIT 5",
+                "SELECT host, avg(score) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10000",
+                "SELECT host, avg(score) FROM docs # GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 100",
+                "SELECT host, avg(score) FROM docs # GROUP BY 1 ORDER BY 1 LIMIT 10"
+            })
+    void othersAreAnsweredInTheirOrder(String template) {
+        String sql = template.replace("#", "");
+        String onRows =
+                template.replace("#", "TABLESAMPLE BERNOULLI (10)").replace("minitable_sample_rows()", "count(*)");
+        for (var rows : List.of(tables.run(sql, "10%", 2), tables.inEngine(() -> tables.run(sql, "10%", 2)))) {
+            assertThat(Crawl.comparable(sql, rows)).isEqualTo(Crawl.comparable(sql, tables.run(onRows, null, 1)));
+        }
+    }
+}
