@@ -24,6 +24,7 @@ import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.SampleFetcher;
 import io.minitable.sql.fetch.SampleView;
+import io.minitable.sql.fetch.SourceChanged;
 import io.minitable.sql.fetch.SourceReader;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.fetch.TailFetcher;
@@ -117,7 +118,34 @@ public final class ClusterQueryRunner implements QueryRunner {
                 tailFetcher.fetch(query.estimates().inquiry().columns(), context.cancellation());
         var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
         return new SampleAttempts(admission, query.origins().largestRate(), choice, context, retries)
-                .run(view -> readSamples(query, tails, view, context));
+                .run(view -> readAtOneTime(query, tails, view, choice, context));
+    }
+
+    /** The source keeps no old versions. So if it has changed since the watermark, the samples are read again at that change. */
+    private Answer readAtOneTime(
+            PreparedQuery query,
+            Map<StoredColumn, ColumnTail> tails,
+            SampleView view,
+            WatermarkChoice choice,
+            QueryContext context) {
+        try {
+            return readSamples(query, tails, view, context);
+        } catch (SourceChanged change) {
+            if (choice.fixed().isPresent() || change.rightWatermark().isEmpty()) {
+                throw change;
+            } else if (context.snapshot() != null) {
+                return readSamples(
+                        query,
+                        tails,
+                        choice.notBefore(view, change.rightWatermark().getAsLong()),
+                        context);
+            }
+            SourceReader.Held held = source.hold(query.possibleReads(view.watermark()), context.cancellation());
+            try (BlockSnapshot snapshot = held.snapshot()) {
+                return readSamples(
+                        query, tails, choice.notBefore(view, held.unchangedSince()), context.readingFrom(snapshot));
+            }
+        }
     }
 
     private Answer readSamples(
@@ -245,6 +273,9 @@ public final class ClusterQueryRunner implements QueryRunner {
                     reading,
                     read -> fetch(read, view, reading, context),
                     context.cancellation());
+            if (view != null) {
+                reading.requireAsAt(view.watermark());
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import io.minitable.sql.plan.BroadcastJoins;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.rewrite.MergeProjections;
 import io.minitable.sql.rewrite.PushFiltersDown;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +119,14 @@ record PreparedQuery(
                 variables,
                 this::originOf,
                 origins.dimensions());
+    }
+
+    /** The reads of either plan. */
+    List<Read> possibleReads(long watermark) {
+        return Stream.concat(
+                        plan(watermark).reads().stream(),
+                        joinedPlan(watermark).stream().flatMap(joined -> joined.allReads().stream()))
+                .toList();
     }
 
     /** The query for when its summaries have proved too large for memory. */

@@ -30,6 +30,10 @@ public record QueryContext(
         this(settings, pin, snapshot, seen, requester, cancellation, Trace.NONE);
     }
 
+    QueryContext readingFrom(BlockSnapshot source) {
+        return new QueryContext(settings, pin, source, seen, requester, cancellation, trace);
+    }
+
     public QueryContext tracedBy(Trace listener) {
         return new QueryContext(settings, pin, snapshot, seen, requester, cancellation, listener);
     }

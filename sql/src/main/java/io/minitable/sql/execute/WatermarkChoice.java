@@ -144,6 +144,16 @@ final class WatermarkChoice {
         return viewAt(reach(reading, highest, "the other tables' watermark"), highest);
     }
 
+    /** The view, or a later one at the timestamp from which the source has had the rows that the query joins. */
+    SampleView notBefore(SampleView view, long sourceChange) {
+        renewPatience();
+        return sourceChange <= view.watermark()
+                ? view
+                : viewAt(
+                        reach(view.reading(), sourceChange, "the latest change of a joined table that has no sample"),
+                        sourceChange);
+    }
+
     private SampleView atFixed(WatermarkReading reading, long watermark, long minimum) {
         if (watermark < minimum) {
             throw SqlState.TOO_STALE.error(

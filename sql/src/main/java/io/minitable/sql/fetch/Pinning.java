@@ -76,7 +76,7 @@ final class Pinning {
                 .orElseThrow();
         at.ifPresent(timestamp -> requireReadable(timestamp, now));
         long timestamp = at.orElse(now);
-        return inOneStep || fix(timestamp) ? Optional.of(new Snapshot(lease, timestamp, routes())) : Optional.empty();
+        return inOneStep || fix(timestamp) ? Optional.of(new Snapshot(lease, timestamp, answers())) : Optional.empty();
     }
 
     private List<Target> uncovered(List<Snapshots.Wanted> wanted, int round) {
@@ -155,8 +155,8 @@ final class Pinning {
         return true;
     }
 
-    private List<TabletRoute> routes() {
-        return held.values().stream().map(tablet -> tablet.answer().getTablet()).toList();
+    private List<PinResponse> answers() {
+        return held.values().stream().map(Held::answer).toList();
     }
 
     private List<PinResponse> commit(List<Target> targets, PinStep.Builder unnamed) {

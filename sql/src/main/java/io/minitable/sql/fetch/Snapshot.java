@@ -5,6 +5,7 @@ import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PinRef;
+import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
 import java.util.Comparator;
@@ -19,15 +20,20 @@ public final class Snapshot implements AutoCloseable {
     private final Leases.Lease lease;
     private final long timestamp;
     private final Map<Long, KeyRangeMap<PinnedTablet>> byTable = new HashMap<>();
+    private final Map<Long, KeyRangeMap<Long>> changesByTable = new HashMap<>();
     private final AtomicInteger users = new AtomicInteger(1);
 
     /** Keys that lie in one tablet. */
     public record Piece(KeyRange keys, PinnedTablet tablet) {}
 
-    Snapshot(Leases.Lease lease, long timestamp, List<TabletRoute> tablets) {
+    Snapshot(Leases.Lease lease, long timestamp, List<PinResponse> pins) {
         this.lease = lease;
         this.timestamp = timestamp;
-        for (TabletRoute tablet : tablets) {
+        for (PinResponse answer : pins) {
+            TabletRoute tablet = answer.getTablet();
+            changesByTable
+                    .computeIfAbsent(tablet.getTableId(), _ -> new KeyRangeMap<>())
+                    .put(Messages.range(tablet.getKeys()), answer.getUnchangedSince());
             PinRef pin = PinRef.newBuilder()
                     .setPinId(lease.id())
                     .setTabletId(tablet.getTabletId())
@@ -44,6 +50,16 @@ public final class Snapshot implements AutoCloseable {
 
     public long timestamp() {
         return timestamp;
+    }
+
+    /** From when until its own timestamp these keys have held the same rows. */
+    long unchangedSince(long tableId, List<KeyRange> ranges) {
+        KeyRangeMap<Long> changes = Objects.requireNonNull(changesByTable.get(tableId));
+        return ranges.stream()
+                .flatMap(range -> changes.within(range).stream())
+                .mapToLong(KeyRangeMap.Part::value)
+                .max()
+                .orElseThrow();
     }
 
     boolean covers(long tableId, List<KeyRange> ranges) {

@@ -4,6 +4,7 @@ import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletVersion;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,9 @@ public final class SourceReader {
     /** The reads of one query. The feeds that it has given outlast it. */
     public final class Reading implements AutoCloseable {
         private final Map<Keys, Snapshots.Wanted> wanted = new LinkedHashMap<>();
+        /** The answers about whole tables that came after the last read. */
+        private final Map<Stored, Set<TabletVersion>> latestVersions = new HashMap<>();
+
         private final int readCount;
         private final Options options;
         private final Cancellation cancellation;
@@ -90,7 +95,49 @@ public final class SourceReader {
 
         /** Stands for what the table holds now. It equals an earlier answer only if no row has changed since. */
         public Object version(Stored table) {
-            return TabletVersions.of(open(table), cancellation);
+            Set<TabletVersion> versions = TabletVersions.of(open(table), List.of(KeyRange.ALL), cancellation);
+            latestVersions.put(table, versions);
+            return versions;
+        }
+
+        /** Once all is read, fails with {@link SourceChanged} unless those are the rows that the source had at the watermark. */
+        public void requireAsAt(long watermark) {
+            if (options.readAt().isPresent()) {
+                return;
+            }
+            wanted.keySet().stream()
+                    .map(keys -> Map.entry(keys.table, unchangedSince(keys)))
+                    .max(Map.Entry.comparingByValue())
+                    .filter(latest -> latest.getValue() > watermark)
+                    .ifPresent(latest -> {
+                        throw new SourceChanged(latest.getKey().name(), watermark, OptionalLong.of(latest.getValue()));
+                    });
+            BlockSnapshot block = options.block();
+            if (block != null && !block.isOfStatement()) {
+                wanted.forEach((keys, pinned) -> {
+                    long readAt = snapshotOf(pinned).timestamp();
+                    if (readAt < watermark && lastChange(keys) > readAt) {
+                        throw new SourceChanged(keys.table.name(), watermark, OptionalLong.empty());
+                    }
+                });
+            }
+        }
+
+        /** From when on the keys have held the rows that were read. */
+        private long unchangedSince(Keys keys) {
+            return own == null && options.block() == null
+                    ? lastChange(keys)
+                    : snapshotOf(Objects.requireNonNull(wanted.get(keys))).unchangedSince(keys.table.id(), keys.ranges);
+        }
+
+        private long lastChange(Keys keys) {
+            return Objects.requireNonNullElseGet(
+                            latestVersions.get(keys.table),
+                            () -> TabletVersions.of(open(keys.table), keys.ranges, cancellation))
+                    .stream()
+                    .mapToLong(TabletVersion::getUnchangedSince)
+                    .max()
+                    .orElseThrow();
         }
 
         public Feed fetch(Read.Rows read) {
@@ -114,6 +161,7 @@ public final class SourceReader {
                 Read read, Function<Table, Optional<Feed>> atOnce, Function<List<Snapshot.Piece>, Feed> pinned) {
             Snapshots.Wanted keys =
                     Objects.requireNonNull(wanted.get(Keys.of(read).orElseThrow()));
+            latestVersions.clear();
             boolean isAlone = readCount == 1 && isCurrent();
             return (isAlone ? atOnce.apply(keys.table()) : Optional.<Feed>empty()).orElseGet(() -> {
                 Snapshot snapshot = snapshotOf(keys);
@@ -176,6 +224,24 @@ public final class SourceReader {
             }
         }
         return new BlockSnapshot(take(wanted, readAt, cancellation));
+    }
+
+    /** What some reads need of the source, pinned as it is now, and from when on it has held those rows. */
+    public record Held(BlockSnapshot snapshot, long unchangedSince) {}
+
+    /** Some of the reads must be of the source. */
+    public Held hold(List<Read> reads, Cancellation cancellation) {
+        List<Snapshots.Wanted> wanted = reads.stream()
+                .flatMap(read -> Keys.of(read).stream())
+                .map(keys -> new Snapshots.Wanted(open(keys.table), keys.ranges))
+                .toList();
+        Snapshot snapshot = snapshots.take(wanted, cancellation);
+        return new Held(
+                new BlockSnapshot(snapshot),
+                wanted.stream()
+                        .mapToLong(keys -> snapshot.unchangedSince(keys.table().id(), keys.ranges()))
+                        .max()
+                        .orElseThrow());
     }
 
     private Snapshot take(List<Snapshots.Wanted> wanted, OptionalLong readAt, Cancellation cancellation) {

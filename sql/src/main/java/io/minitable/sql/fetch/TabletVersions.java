@@ -23,10 +23,12 @@ final class TabletVersions {
 
     private TabletVersions() {}
 
-    static Set<TabletVersion> of(Table table, Cancellation cancellation) {
+    static Set<TabletVersion> of(Table table, List<KeyRange> ranges, Cancellation cancellation) {
         Set<TabletVersion> versions = new HashSet<>();
         var answered = new KeyRangeMap<TabletVersion>();
-        for (List<KeyRange> gaps = List.of(KeyRange.ALL); !gaps.isEmpty(); gaps = answered.gaps(KeyRange.ALL)) {
+        for (List<KeyRange> gaps = ranges;
+                !gaps.isEmpty();
+                gaps = gaps.stream().flatMap(gap -> answered.gaps(gap).stream()).toList()) {
             List<Key> keys = new Cuts(table, gaps, cancellation).firstKeys(gaps);
             for (TabletVersion version : cancellation.await(
                     Futures.all(keys.stream().map(key -> ask(table, key)).toList()))) {

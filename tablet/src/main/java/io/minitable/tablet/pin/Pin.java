@@ -24,6 +24,7 @@ public final class Pin {
 
     private @Nullable NavigableMap<Key, Change> overlay;
     private long at;
+    private long unchangedSince;
     private long bytes;
     /** It lacks changes above this timestamp, and keeps no more. */
     private long completeTo = Long.MAX_VALUE;
@@ -32,6 +33,7 @@ public final class Pin {
         this.id = id;
         this.base = base;
         this.at = base.at();
+        this.unchangedSince = base.unchangedSince();
     }
 
     long id() {
@@ -47,9 +49,9 @@ public final class Pin {
         return at;
     }
 
-    /** The lowest timestamp at which it can be fixed. */
+    /** The lowest timestamp at which it can be fixed, and once it is, that of its latest change or a later one. */
     public long unchangedSince() {
-        return base.unchangedSince();
+        return unchangedSince;
     }
 
     boolean canBeFixedAt(long timestamp) {
@@ -87,6 +89,7 @@ public final class Pin {
         kept.clear();
         overlay = latest;
         at = timestamp;
+        unchangedSince = latest.values().stream().mapToLong(Change::timestamp).reduce(unchangedSince, Math::max);
         bytes = latest.values().stream().mapToLong(Pin::sizeOf).sum();
     }
 
