@@ -11,9 +11,15 @@ the table never held. A swap of two tables, or a replaced view, changed a count 
 gives `40001`, and so does a table that has lost or renamed a column. A table that has only gained columns is read with those
 that it had when the block first read it.
 
+A sample that is behind, or a read with `minitable.read_at`, had the same fault with no block. So the catalog now holds the
+cluster's time at each table's and column's last rename. A query that uses such a name takes that time as its lowest watermark
+(`LastRename`).
+
 **What lost.** PostgreSQL makes the DDL wait, which would let any idle reader on any gateway hold it up. Answering by the old
 definitions would need the cells of dropped columns, which the stores need not keep.
 
-**Cost.** Such a block has to start again, even if it does not use the column that was dropped.
+**Cost.** Such a block has to start again, even if it does not use the column that was dropped. A renamed
+table or column cannot be read at an earlier timestamp, nor from a sample that has stalled since before the rename, even with
+`on_stale = mark`. The catalog and its log have three more fields; old entries replay as they did.
 
-**Test.** `RepeatableBlocksTest`.
+**Test.** `RepeatableBlocksTest` and `RenamesAndOldRowsTest`.

@@ -54,6 +54,7 @@ final class CatalogOperations {
     private static final int MAX_WAITING_REQUESTS = 1_024;
 
     private final Term term;
+    private final Timekeeper time;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final PlacementDriver placement;
@@ -65,12 +66,14 @@ final class CatalogOperations {
 
     CatalogOperations(
             Term term,
+            Timekeeper time,
             NodeTracker nodes,
             TabletTracker tablets,
             PlacementDriver placement,
             TableLifecycle lifecycle,
             CatalogSpread spread) {
         this.term = term;
+        this.time = time;
         this.nodes = nodes;
         this.tablets = tablets;
         this.placement = placement;
@@ -102,6 +105,7 @@ final class CatalogOperations {
         ControlCommand.ChangeCatalog.Builder command = ControlCommand.ChangeCatalog.newBuilder()
                 .setRequestId(requestId)
                 .setSealFully(true)
+                .setProposedMicros(time.nowMicros())
                 .setChange(change);
         if (change.hasAddColumn()) {
             // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.

@@ -86,7 +86,7 @@ public final class Leader {
         merges = new TabletMerges(term, nodes, tablets, commands, changes);
         PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes, merges);
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
-        catalogOperations = new CatalogOperations(term, nodes, tablets, placement, lifecycle, spread);
+        catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread);
         placementOperations = new PlacementOperations(term, survey, nodes, tablets, changes, merges);
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);

@@ -27,14 +27,14 @@ final class Alterations {
         this.views = views;
     }
 
-    void rename(Rename request) {
+    void rename(Rename request, long nowMicros) {
         TableDescriptor table = store.catalog().views().named(request.getName()).isPresent()
                 ? null
                 : store.catalog().requireTable(request.getName()).descriptor();
         store.requireFreeName(request.getNewName());
         if (table != null) {
             directory.rename(table.getId(), request.getNewName());
-            put(table.toBuilder().setName(request.getNewName()));
+            put(table.toBuilder().setName(request.getNewName()).setRenamedMicros(nowMicros));
         }
         views.rename(request.getName(), request.getNewName());
     }
@@ -42,10 +42,10 @@ final class Alterations {
     void addColumn(AddColumn request) {
         Catalog.Table table = store.catalog().requireTable(request.getTable());
         store.requireRoomFor(request);
-        alter(table, table.schema().withColumn(Messages.column(request.getColumn())), List.of());
+        alter(table, table.schema().withColumn(Messages.column(request.getColumn())), List.of(), 0);
     }
 
-    void alter(AlterTable request) {
+    void alter(AlterTable request, long nowMicros) {
         Catalog.Table table = store.catalog().requireTable(request.getTable());
         if (!Messages.of(table.schema()).equals(request.getBefore())) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
@@ -54,16 +54,17 @@ final class Alterations {
         if (request.getAfter().getSerializedSize() > request.getBefore().getSerializedSize()) {
             store.requireRoomFor(request.getAfter());
         }
-        alter(table, Messages.schema(request.getAfter()), request.getCascadingColumnsList());
+        alter(table, Messages.schema(request.getAfter()), request.getCascadingColumnsList(), nowMicros);
     }
 
-    private void alter(Catalog.Table table, TableSchema after, List<Integer> cascading) {
+    private void alter(Catalog.Table table, TableSchema after, List<Integer> cascading, long nowMicros) {
         SchemaDescriptor before = table.descriptor().getSchema();
         SchemaDescriptor.Builder schema = Messages.of(after).toBuilder();
         if (schema.getColumnsCount() < before.getColumnsCount()
                 || !after.keyColumns().equals(before.getKeyColumnsList())) {
             throw unreadable();
         }
+        TableDescriptor.Builder altered = table.descriptor().toBuilder();
         List<String> lostViews = new ArrayList<>();
         for (int position = 0; position < before.getColumnsCount(); position++) {
             ColumnDescriptor old = before.getColumns(position);
@@ -73,6 +74,9 @@ final class Alterations {
                     || (old.getDropped() && !column.getDropped())
                     || (column.getNotNull() && !old.getNotNull())) {
                 throw unreadable();
+            }
+            if (nowMicros != 0 && !column.getDropped() && !column.getName().equals(old.getName())) {
+                altered.putColumnsRenamedMicros(position, nowMicros);
             }
             if (column.getDropped() && !old.getDropped()) {
                 List<String> readers = store.catalog().views().readersOf(table.name(), position);
@@ -91,7 +95,7 @@ final class Alterations {
             }
         }
         views.dropWithReaders(lostViews);
-        put(table.descriptor().toBuilder().setSchema(schema));
+        put(altered.setSchema(schema));
     }
 
     private static RuntimeException unreadable() {

@@ -53,8 +53,8 @@ final class CatalogChanges {
                 return truncate(table(change.getTruncateTable()), command.getSealFully());
             }
             case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
-            case ALTER_TABLE -> alterations.alter(change.getAlterTable());
-            case RENAME -> alterations.rename(change.getRename());
+            case ALTER_TABLE -> alterations.alter(change.getAlterTable(), command.getProposedMicros());
+            case RENAME -> alterations.rename(change.getRename(), command.getProposedMicros());
             case CREATE_VIEW -> views.create(change.getCreateView());
             case DROP_VIEWS -> views.drop(change.getDropViews());
             case CREATE_SAMPLE -> createSample(change.getCreateSample());

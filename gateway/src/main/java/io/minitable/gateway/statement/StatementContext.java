@@ -169,20 +169,29 @@ public final class StatementContext {
     /** Starts a user's query, and passes on its notices and its watermark. */
     public Rows query(BoundQuery query) {
         awaitEarlierWrites(query);
-        return session.transaction().read(() -> open(query, queryContext()));
+        return session.transaction().read(() -> open(query, session.settings().reads()));
     }
 
     /** Starts a query that a statement needs for itself, and to which the session's sample does not apply. */
     public Rows compute(BoundQuery query) {
-        return open(query, queryContext(session.settings().reads().withSample(null)));
+        return open(query, session.settings().reads().withSample(null));
     }
 
-    private Rows open(BoundQuery query, QueryContext context) {
+    private QueryResult start(BoundQuery query, ReadSettings reads) {
+        LastRename rename = LastRename.of(query.relation(), services.cluster().catalog());
+        try {
+            return services.queries().open(query, queryContext(rename.restrict(reads)));
+        } catch (MinitableException failure) {
+            throw rename.explain(failure);
+        }
+    }
+
+    private Rows open(BoundQuery query, ReadSettings reads) {
         Optional<List<@Nullable Object[]>> constants = RowExpressions.constantRows(query.relation(), query.variables());
         if (constants.isPresent()) {
             return Rows.of(constants.get());
         }
-        QueryResult result = services.queries().open(query, context);
+        QueryResult result = start(query, reads);
         Rows rows = Rows.of(
                 () -> {
                     result.release().ifPresent(this::send);
