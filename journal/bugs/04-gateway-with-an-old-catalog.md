@@ -8,14 +8,14 @@
 
 **Fix.** A gateway begins a statement only under a lease of 3 s (`CatalogLease`). The controllers renew it, and so do any two tablet servers, which also hand on
 their catalog. A change succeeds without a gateway's word only when at most one tablet server lacks it and a lease has run out (`CatalogSpread`).
-`CREATE TABLE` waits for earlier changes in the same way. A rename is refused beforehand if it could not succeed.
+`CREATE TABLE` waits for earlier changes in the same way. An `ALTER`, or a change to a view, is refused beforehand if it could not succeed.
 
 **Options that lost.** A lease from the controllers alone stops writes without them. A version in each request, checked by tablets, misses the statements that ask
 no tablet (a key outside the old type's range, a view of constants, a login), and would fail long statements that began in time.
 
 **Cost.** Each gateway reads the catalog's version twice a second, and without controllers asks every tablet server about once a second. With a silent gateway each change takes 3 s more.
 With a gateway and two tablet servers silent, changes fail with `40003` or `55000`. A gateway that reaches neither controllers nor two tablet servers refuses statements and logins with `57P03`, as does a
-drained one without controllers. DDL learns of gateways' catalogs from their polls, and no longer waits for a heartbeat. Speed was not measured.
+drained one without controllers. Speed was not measured.
 
 **What is left.** The lease rests on clocks that run: a machine that is paused with both its date and its monotonic clock stopped can use the rest of it afterwards. A gateway that is drained while it is
 cut off, against the manual, is waited for only while most servers of some tablet are silent too.

@@ -88,6 +88,7 @@ class CutOffGatewayTest {
         cutOff("far", "t1", "t2");
 
         cluster.assertRefused(client.rename("docs", "pages"), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.assertRefused(client.dropViews(List.of(), false), SqlState.NOT_IN_PREREQUISITE_STATE);
         cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
         cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
         cluster.assertRefused(

@@ -9,6 +9,7 @@ import io.minitable.control.clock.NodeClock;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
+import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.ColumnDescriptor;
@@ -16,6 +17,7 @@ import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SqlRole;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.replication.disk.MemoryDisk;
@@ -102,6 +104,24 @@ class OneHistoryTest {
 
         assertThat(columns()).containsExactly("id", "salary", "clicks");
         assertThat(catalog().state().getRolesList()).isEmpty();
+    }
+
+    @Test
+    void forgottenSampleCallsKeepTheirEffect() {
+        cluster.createTable("docs", 1);
+        cluster.await(client.createSample("docs", Rate.parse("0.1%")));
+        cluster.await(client.createSample("docs", Rate.parse("1%")));
+        long keptBand = cluster.table("docs").getBands(0).getId();
+        Runnable goBack = copyControllers();
+        cluster.await(client.createSample("docs", Rate.parse("10%")));
+        cluster.await(client.dropSample("docs", Rate.parse("1%")));
+        goBack.run();
+
+        TableDescriptor docs = catalog().requireTable("docs").descriptor();
+        assertThat(docs.getSampleRatesList()).containsExactly("0.1%", "10%");
+        assertThat(docs.getBands(0).getId()).isEqualTo(keptBand);
+        assertThat(docs.getBandsList().getLast().getHashes().getLast())
+                .isEqualTo(Rate.parse("10%").lastHash());
     }
 
     @Test

@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 /** Checks and commits changes to the catalog, and waits for the tablets that they start or seal. */
 final class CatalogOperations {
     private static final int SHARD_REPLICAS = 2;
+    private static final int MAX_REPLICAS_A_SERVER = 10_000;
 
     /** How long a new leader waits for a young cluster's servers to register before it refuses a table. */
     private static final Duration START_UP_GRACE = Duration.ofSeconds(10);
@@ -118,6 +119,8 @@ final class CatalogOperations {
         }
         if (freesName(change)) {
             requireGatewaysUp();
+        }
+        if (redefines(change)) {
             requireInTouch(requestId);
         }
         takenName(change).ifPresent(name -> requireOutOfUse(requestId, name));
@@ -169,6 +172,14 @@ final class CatalogOperations {
         };
     }
 
+    /** Such a change is better not made than made for some gateways. One that takes a table or a right away is made regardless. */
+    private static boolean redefines(CatalogChange change) {
+        return change.hasAlterTable()
+                || change.hasRename()
+                || change.hasDropViews()
+                || change.getCreateView().getReplace();
+    }
+
     /** The name that the change gives to a table or a view, if it may have meant something else before. */
     private static Optional<String> takenName(CatalogChange change) {
         return switch (change.getChangeCase()) {
@@ -211,7 +222,7 @@ final class CatalogOperations {
         if (!gateways.isEmpty()) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "gateway \"" + gateways.getFirst().getName()
-                            + "\" is down or cut off, as are tablet servers with which it could go on using the old name",
+                            + "\" is down or cut off, as are tablet servers with which it could go on using old definitions",
                     "Bring them back, or make sure that the gateway is stopped and pass it to minitable.drain_node.");
         }
     }
@@ -286,6 +297,9 @@ final class CatalogOperations {
             CreateTable table, ControlCommand.ChangeCatalog.Builder command) {
         requireEnoughServers();
         int tabletCount = SplitKeys.ranges(table.getTabletSplitKeysList()).size();
+        if (table.getRestoringAs().isEmpty()) {
+            requireRoomForTablets(tabletCount);
+        }
         int shardCount = SplitKeys.ranges(table.getShardSplitKeysList()).size();
         for (List<Long> replicas : TablePlacer.place(shardLayout(), shardCount, SHARD_REPLICAS, Integer.MAX_VALUE)) {
             command.addShardsBuilder().addAllNodes(nodes.refs(replicas));
@@ -294,6 +308,18 @@ final class CatalogOperations {
             placed.forEach(replicas -> command.addTabletsBuilder().addAllNodes(replicas));
             return command;
         });
+    }
+
+    /** With several times as many, the servers fall behind on all their tables. */
+    private void requireRoomForTablets(int added) {
+        long replicas =
+                (long) (term.directory().tablets().size() + added) * term.settings().tabletReplicas();
+        if (replicas > (long) MAX_REPLICAS_A_SERVER * usableServers(NodeRole.TABLET).size()) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "with " + added + " more tablets, a tablet server would have over " + MAX_REPLICAS_A_SERVER
+                            + " replicas",
+                    "Give fewer tablet_splits, or add tablet servers. Tablets also split by themselves as they grow.");
+        }
     }
 
     private Layout shardLayout() {

@@ -33,6 +33,17 @@ final class SampleServers {
         return Optional.ofNullable(members.get(node.getId())).map(Member::node);
     }
 
+    /** Whether all are as they were, and none is leaving. */
+    boolean allStay(List<NodeRef> nodes) {
+        for (NodeRef node : nodes) {
+            Member member = members.get(node.getId());
+            if (member == null || !member.node().equals(node) || member.server().leaving()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The server of a node that is {@link #current}. */
     Server server(NodeRef node) {
         return Optional.ofNullable(members.get(node.getId())).orElseThrow().server();

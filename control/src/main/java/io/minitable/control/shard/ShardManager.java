@@ -26,8 +26,10 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,11 @@ public final class ShardManager implements ControlPlugin {
     /** A new leader waits until every sample server has had time to report. */
     private static final Duration SETTLING = Duration.ofSeconds(1);
 
+    /** A round visits every shard, so a great many make rounds rarer. */
+    private static final long PAUSE_NANOS_PER_SHARD = 50_000;
+
+    private static final int MAX_LOGGED_SHARDS = 20;
+
     private final ControlContext context;
     private final WatermarkKeeper keeper;
     private final Loop loop;
@@ -49,6 +56,7 @@ public final class ShardManager implements ControlPlugin {
     private final boolean balancing;
     private boolean leading;
     private long ledSinceNanos;
+    private long lastRoundNanos;
     private boolean proposing;
 
     public ShardManager(ControlContext context, WatermarkKeeper keeper) {
@@ -101,6 +109,7 @@ public final class ShardManager implements ControlPlugin {
     public void lead() {
         leading = true;
         ledSinceNanos = loop.nanoTime();
+        lastRoundNanos = ledSinceNanos;
     }
 
     @Override
@@ -112,8 +121,14 @@ public final class ShardManager implements ControlPlugin {
         if (!leading || proposing || loop.nanoTime() - ledSinceNanos < SETTLING.toNanos()) {
             return;
         }
-        SampleServers servers = servers();
         List<TableDescriptor> tables = context.catalog().state().getTablesList();
+        long pauseNanos = PAUSE_NANOS_PER_SHARD
+                * tables.stream().mapToLong(TableDescriptor::getShardsCount).sum();
+        if (pauseNanos > INTERVAL.toNanos() && loop.nanoTime() - lastRoundNanos < pauseNanos) {
+            return;
+        }
+        lastRoundNanos = loop.nanoTime();
+        SampleServers servers = servers();
         small.observe(tables, loop.nanoTime());
         boolean mayBalance = balancing
                 && tables.stream()
@@ -143,8 +158,9 @@ public final class ShardManager implements ControlPlugin {
 
     /** Splits where two tablets meet, so that each still feeds one shard. They are about equal in size. */
     private Optional<List<ShardDescriptor>> splitLargest(TableDescriptor table, ShardPlanner planner) {
+        Counterparts counterparts = new Counterparts(table.getShardsList());
         for (ShardDescriptor shard : table.getShardsList()) {
-            if (ShardPlanner.isAtRest(shard, table.getShardsList())
+            if (counterparts.isAtRest(shard)
                     && keeper.reports().rows(shard) > maxShardRows) {
                 KeyRange keys = Messages.range(shard.getKeys());
                 List<Key> bounds = context.tablets(table.getId()).stream()
@@ -186,7 +202,7 @@ public final class ShardManager implements ControlPlugin {
         if (startsThere && shard.getPinned() && !isMerging) {
             return done();
         }
-        if (!ShardPlanner.isAtRest(shard, shards)) {
+        if (!new Counterparts(shards).isAtRest(shard)) {
             return waiting(Futures.done());
         }
         List<ShardDescriptor> next = startsThere
@@ -219,7 +235,7 @@ public final class ShardManager implements ControlPlugin {
         if (run.size() == 1) {
             return done();
         }
-        if (!run.stream().allMatch(shard -> ShardPlanner.isAtRest(shard, shards))) {
+        if (!run.stream().allMatch(new Counterparts(shards)::isAtRest)) {
             return waiting(Futures.done());
         }
         long rows = run.stream().mapToLong(keeper.reports()::rows).sum();
@@ -245,10 +261,15 @@ public final class ShardManager implements ControlPlugin {
     }
 
     private CompletableFuture<ByteString> replace(TableDescriptor table, List<ShardDescriptor> shards) {
+        Set<ShardDescriptor> before = new HashSet<>(table.getShardsList());
         LOG.info(
-                "The sample shards of {} become {}",
+                "The sample shards of {} change, and now include {}",
                 table.getName(),
-                shards.stream().map(ShardManager::describe).toList());
+                shards.stream()
+                        .filter(shard -> !before.contains(shard))
+                        .limit(MAX_LOGGED_SHARDS)
+                        .map(ShardManager::describe)
+                        .toList());
         ReplaceShards command = ReplaceShards.newBuilder()
                 .setTableId(table.getId())
                 .addAllExpected(table.getShardsList())

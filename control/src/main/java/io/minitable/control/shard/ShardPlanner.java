@@ -8,8 +8,10 @@ import io.minitable.rpc.Messages;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Works out the next state of one table's shards. */
 public final class ShardPlanner {
@@ -26,41 +28,28 @@ public final class ShardPlanner {
     /** Ends the splits and merges that are ready, and takes every shard a step towards two healthy replicas. */
     List<ShardDescriptor> maintain(List<ShardDescriptor> shards) {
         List<ShardDescriptor> repaired = shards.stream().map(this::repair).toList();
-        List<ShardDescriptor> next = new ArrayList<>();
-        for (ShardDescriptor shard : repaired) {
-            if (!hasEnded(shard, repaired)) {
-                next.add(shard);
-            } else if (shard.getBuilding()) {
-                next.add(shard.toBuilder().setBuilding(false).build());
+        Counterparts counterparts = new Counterparts(repaired);
+        Set<ShardDescriptor> ended = new HashSet<>();
+        for (ShardDescriptor built : repaired) {
+            List<ShardDescriptor> old = built.getBuilding() ? counterparts.of(built) : List.of();
+            if (!old.isEmpty() && canAllTakeOver(counterparts.of(old.getFirst()), old)) {
+                ended.add(built);
+                ended.addAll(old);
             }
         }
-        return next;
-    }
-
-    /** Whether the shard is part of a split or a merge whose new shards can all take over. */
-    private boolean hasEnded(ShardDescriptor shard, List<ShardDescriptor> shards) {
-        List<ShardDescriptor> others = counterparts(shard, shards);
-        if (others.isEmpty()) {
-            return false;
+        if (ended.isEmpty()) {
+            return repaired;
         }
-        List<ShardDescriptor> peers = counterparts(others.getFirst(), shards);
-        List<ShardDescriptor> old = shard.getBuilding() ? others : peers;
-        return (shard.getBuilding() ? peers : others)
-                .stream().allMatch(built -> old.stream().allMatch(serving -> isReady(built, serving)));
-    }
-
-    /** The shards that are being built to replace a serving one, or that one that is being built will replace. */
-    private static List<ShardDescriptor> counterparts(ShardDescriptor shard, List<ShardDescriptor> shards) {
-        KeyRange keys = Messages.range(shard.getKeys());
-        return shards.stream()
-                .filter(other ->
-                        other.getBuilding() != shard.getBuilding() && keys.overlaps(Messages.range(other.getKeys())))
+        return repaired.stream()
+                .filter(shard -> shard.getBuilding() || !ended.contains(shard))
+                .map(shard -> ended.contains(shard)
+                        ? shard.toBuilder().setBuilding(false).build()
+                        : shard)
                 .toList();
     }
 
-    /** Whether it serves, and is neither splitting nor merging. */
-    static boolean isAtRest(ShardDescriptor shard, List<ShardDescriptor> shards) {
-        return !shard.getBuilding() && counterparts(shard, shards).isEmpty();
+    private boolean canAllTakeOver(List<ShardDescriptor> built, List<ShardDescriptor> old) {
+        return built.stream().allMatch(child -> old.stream().allMatch(serving -> isReady(child, serving)));
     }
 
     public static ShardDescriptor servingAt(List<ShardDescriptor> shards, Key key) {
@@ -118,6 +107,9 @@ public final class ShardPlanner {
     }
 
     private ShardDescriptor repair(ShardDescriptor shard) {
+        if (shard.getReplicasCount() == REPLICAS && servers.allStay(shard.getReplicasList())) {
+            return shard;
+        }
         List<NodeRef> replicas = new ArrayList<>();
         shard.getReplicasList().forEach(node -> servers.current(node).ifPresent(replicas::add));
         List<NodeRef> staying = new ArrayList<>(replicas.stream()

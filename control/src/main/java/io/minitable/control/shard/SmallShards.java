@@ -46,10 +46,11 @@ final class SmallShards {
     /** The first run of two or more that crosses no boundary of an operator's. */
     Optional<List<ShardDescriptor>> run(List<ShardDescriptor> shards, long nowNanos) {
         List<ShardDescriptor> run = new ArrayList<>();
+        Counterparts counterparts = new Counterparts(shards);
         long rows = 0;
         for (ShardDescriptor shard : shards) {
             boolean small = nowNanos - smallSinceNanos.getOrDefault(shard.getId(), nowNanos) > patience.toNanos()
-                    && ShardPlanner.isAtRest(shard, shards);
+                    && counterparts.isAtRest(shard);
             if (!small || shard.getPinned() || rows + reports.rows(shard) > maxRows) {
                 if (run.size() > 1) {
                     break;

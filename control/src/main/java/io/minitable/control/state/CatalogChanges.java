@@ -129,10 +129,16 @@ final class CatalogChanges {
     }
 
     private void createSample(SampleOfTable sample) {
-        store.put(SampleBands.withRate(table(sample.getTable()), Rate.parse(sample.getRate()), store::nextId));
+        putSamples(SampleBands.withRate(table(sample.getTable()), Rate.parse(sample.getRate()), store::nextId));
     }
 
     private void dropSample(SampleOfTable sample) {
-        store.put(SampleBands.withoutRate(table(sample.getTable()), Rate.parse(sample.getRate())));
+        putSamples(SampleBands.withoutRate(table(sample.getTable()), Rate.parse(sample.getRate())));
+    }
+
+    private void putSamples(TableDescriptor changed) {
+        if (!changed.equals(table(changed.getName()))) {
+            store.put(changed.toBuilder().setSamplesVersion(store.nextVersion()).build());
+        }
     }
 }

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 /**
  * Makes up for what controllers forgot by going back in time, from a catalog that a node remembers.
  *
- * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, views and
+ * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, views, sample rates and
  * the names and defaults of tables and columns, unless they have changed since. A table whose making or end was forgotten is kept out of service with all its data, until an operator
  * recovers or discards it.
  */
@@ -131,7 +131,10 @@ final class ForgottenHistory {
     }
 
     /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */
-    private static TableDescriptor merged(TableDescriptor present, TableDescriptor remembered) {
+    private TableDescriptor merged(TableDescriptor own, TableDescriptor remembered) {
+        TableDescriptor present = remembered.getSamplesVersion() > own.getSamplesVersion()
+                ? SampleBands.withRatesOf(own, remembered, store::nextId)
+                : own;
         SchemaDescriptor.Builder schema = present.getSchema().toBuilder();
         List<ColumnDescriptor> columns = remembered.getSchema().getColumnsList();
         boolean isNewer = remembered.getAlteredVersion() > present.getAlteredVersion();

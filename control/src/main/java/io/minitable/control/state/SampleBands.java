@@ -59,6 +59,19 @@ final class SampleBands {
         return changed.build();
     }
 
+    /** Has the other's rates, and keeps the bands that they read. */
+    static TableDescriptor withRatesOf(TableDescriptor table, TableDescriptor other, LongSupplier ids) {
+        SortedSet<Rate> wanted = rates(other);
+        TableDescriptor changed = table;
+        for (Rate rate : rates(table)) {
+            changed = wanted.contains(rate) ? changed : withoutRate(changed, rate);
+        }
+        for (Rate rate : wanted) {
+            changed = withRate(changed, rate, ids);
+        }
+        return changed.toBuilder().setSamplesVersion(other.getSamplesVersion()).build();
+    }
+
     /** Empty bands with new ids, one for each rate, so that the samples are built again from the source. */
     static TableDescriptor rebuilt(TableDescriptor table, LongSupplier ids) {
         TableDescriptor rebuilt = table.toBuilder().clearBands().build();

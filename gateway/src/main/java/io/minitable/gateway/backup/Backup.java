@@ -56,7 +56,8 @@ final class Backup {
     }
 
     Backups.Summary run() {
-        var _ = job.servers().runOnAny(task().setBegin(Empty.getDefaultInstance()), job.cancellation());
+        // Cancelled at once, it could make its folder after the cleaning up.
+        var _ = job.servers().runOnAny(task().setBegin(Empty.getDefaultInstance()), job.laterCancellation());
         BackupManifest manifest;
         try {
             manifest = writeOneMoment();
@@ -131,6 +132,7 @@ final class Backup {
                         .clearAbandonedTabletIds()
                         .clearOrdinal()
                         .clearAlteredVersion()
+                        .clearSamplesVersion()
                         .clearRestoringAs()
                         .build())
                 .toList();

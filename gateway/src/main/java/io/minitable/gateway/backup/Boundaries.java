@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 /** Where a restored table's tablets and shards first meet. */
 final class Boundaries {
     private static final int TABLETS_A_SERVER = 4;
+    /** For a backup from a far larger cluster. */
+    private static final int MOST_TABLETS_A_SERVER = 1_000;
 
     /** Within what the controllers take for a new table. */
     private static final int MAX_KEYS = 40_000;
@@ -25,7 +27,7 @@ final class Boundaries {
         if (keys.size() < wanted) {
             keys.addAll(evenly(startsWithinTablets(table), wanted - keys.size()));
         }
-        return bounded(keys);
+        return bounded(evenly(keys, MOST_TABLETS_A_SERVER * servers));
     }
 
     static List<ByteString> ofShards(BackupTable table) {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /** One running backup or restore: its caller, its threads and how far it has come. */
 final class Job {
     private static final Duration BETWEEN_NOTICES = Duration.ofSeconds(5);
+    private static final Duration GRACE = Duration.ofSeconds(3);
     private static final Duration TIDY_LIMIT = Duration.ofSeconds(30);
 
     private final TabletServers servers;
@@ -39,6 +40,14 @@ final class Job {
 
     Cancellation cancellation() {
         return cancellation;
+    }
+
+    /** Follows the caller's cancellation after a few seconds, for a short step that had better end first. */
+    Cancellation laterCancellation() {
+        Cancellation later = new Cancellation();
+        cancellation.onCancel(() -> CompletableFuture.delayedExecutor(GRACE.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> later.cancel(SqlState.QUERY_CANCELED.error("canceling statement"))));
+        return later;
     }
 
     /** On the caller's thread only. */

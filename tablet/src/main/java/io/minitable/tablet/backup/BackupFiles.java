@@ -28,6 +28,11 @@ record BackupFiles(Archive archive, String location, long id) {
         requireBegun();
         // Only an earlier try of the same request can have taken a random name.
         boolean _ = archive.create(nameOf(part), file);
+        // A bucket has no folders, so an upload can end after the backup was discarded.
+        if (!archive.exists(marker())) {
+            discard();
+            throw notBegun();
+        }
     }
 
     /** Fails with 58P02 if another backup has finished here first. */
@@ -63,10 +68,14 @@ record BackupFiles(Archive archive, String location, long id) {
     /** If each server had a folder of its own under one name, the backup would be scattered over them. */
     private void requireBegun() {
         if (!archive.exists(marker())) {
-            throw SqlState.UNDEFINED_FILE.error(
-                    "a tablet server does not see the backup that was begun at \"" + location + "\"",
-                    "All tablet servers must share the location, and nothing may delete its files.");
+            throw notBegun();
         }
+    }
+
+    private MinitableException notBegun() {
+        return SqlState.UNDEFINED_FILE.error(
+                "a tablet server does not see the backup that was begun at \"" + location + "\"",
+                "All tablet servers must share the location, and nothing may delete its files.");
     }
 
     private MinitableException taken() {

@@ -78,13 +78,20 @@ record S3Archive(S3Client client, S3Path path) implements Archive {
 
     @Override
     public void deleteFolder(String name) {
-        var _ = use("delete", name, () -> {
-            for (S3Object object : client.listObjectsV2Paginator(
-                            list -> list.bucket(path.bucket()).prefix(path.key(name) + "/"))
-                    .contents()) {
-                client.deleteObject(delete -> delete.bucket(path.bucket()).key(object.key()));
-            }
-            return true;
-        });
+        // A server may have finished a part since the listing.
+        for (boolean found = true; found; ) {
+            found = use("delete", name, () -> deleteListed(name));
+        }
+    }
+
+    private boolean deleteListed(String folder) {
+        boolean found = false;
+        for (S3Object object : client.listObjectsV2Paginator(
+                        list -> list.bucket(path.bucket()).prefix(path.key(folder) + "/"))
+                .contents()) {
+            client.deleteObject(delete -> delete.bucket(path.bucket()).key(object.key()));
+            found = true;
+        }
+        return found;
     }
 }
