@@ -11,6 +11,8 @@ its repetition had succeeded, and erased rows that had been acknowledged meanwhi
 which lapses after 3 s or when another command is decided. One that ends without a known outcome is withdrawn through the log. Until that is
 confirmed, the gateway's later commands wait, and so do its statements on that table or view.
 
+At first, a stream of other commands could void permits for ever, so from the fifth in a row they no longer do.
+
 **Options that lost.** A table's id in the command stops the late copy only after a repetition, and not behind plain writes. A deadline alone
 leaves the entry that is in the log but not yet committed. Holding all of a gateway's statements would make writes depend on the controllers.
 

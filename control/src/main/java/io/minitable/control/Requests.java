@@ -29,6 +29,9 @@ final class Requests {
     static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
     static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+    /** After so many in a row, other requests no longer void a permit, or a busy user could keep a REVOKE from getting through. */
+    private static final int MAX_STRICT_PERMITS = 4;
+
     private static final Duration PAUSE = Duration.ofMillis(200);
     /** For a statement that took its catalog just before the doubt ended. */
     private static final Duration APPLIED_KEPT = Duration.ofMinutes(1);
@@ -79,6 +82,7 @@ final class Requests {
         private CompletableFuture<?> call = Futures.done();
         private long progressNanos = loop.nanoTime();
         private long permittedNanos;
+        private int permitsFetched;
         private long appliedVersion;
         private boolean ended;
 
@@ -130,11 +134,16 @@ final class Requests {
             if (!response.getUnpermitted()) {
                 progressNanos = loop.nanoTime();
                 request.setBegun(true);
+                permitsFetched = 0;
             } else if (loop.nanoTime() - progressNanos >= TIMEOUT.toNanos()) {
                 throw SqlState.UNAVAILABLE.error("the controllers do not get to it");
             }
             permittedNanos = loop.nanoTime();
-            ask(request.setPermit(response.getPermit()).build());
+            request.setPermit(response.getPermit());
+            if (++permitsFetched > MAX_STRICT_PERMITS) {
+                request.getPermitBuilder().clearLastRequestId();
+            }
+            ask(request.build());
         }
 
         private void succeed(String notice) {

@@ -3,6 +3,7 @@ package io.minitable.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.VirtualCluster.Node;
+import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationRequest;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +88,25 @@ class LateCommandsTest {
         assertThat(drains)
                 .filteredOn(CompletableFuture::isCompletedExceptionally)
                 .hasSize(1);
+    }
+
+    @Test
+    void aStreamOfOtherCommandsDoesNotKeepOneFromGettingThrough() {
+        Node other = cluster.start("other", NodeRole.GATEWAY);
+        cluster.runSeconds(3);
+        ControlClient slow = new ControlClient(other.process, other.agent);
+        Predicate<VirtualNetwork.Packet> slowCalls =
+                packet -> packet.from().equals("other") && packet.message() instanceof OperationRequest;
+        network.hold(slowCalls);
+
+        CompletableFuture<String> truncation = slow.truncateTable("docs");
+        while (!truncation.isDone()) {
+            cluster.await(client.createSample("docs", Rate.WHOLE));
+            network.release(slowCalls);
+            cluster.world.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(truncation).isCompleted();
     }
 
     /** Starts a command, and has the network hold the one call that asks for it. */

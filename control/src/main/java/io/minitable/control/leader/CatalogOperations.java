@@ -312,9 +312,10 @@ final class CatalogOperations {
 
     /** With several times as many, the servers fall behind on all their tables. */
     private void requireRoomForTablets(int added) {
-        long replicas =
-                (long) (term.directory().tablets().size() + added) * term.settings().tabletReplicas();
-        if (replicas > (long) MAX_REPLICAS_A_SERVER * usableServers(NodeRole.TABLET).size()) {
+        long replicas = (long) (term.directory().tablets().size() + added)
+                * term.settings().tabletReplicas();
+        if (replicas
+                > (long) MAX_REPLICAS_A_SERVER * usableServers(NodeRole.TABLET).size()) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "with " + added + " more tablets, a tablet server would have over " + MAX_REPLICAS_A_SERVER
                             + " replicas",

@@ -34,6 +34,7 @@ public final class Permits {
         return permit.getEpoch() == clock.getEpoch()
                 && permit.getGivenMicros() >= clock.getUnbrokenSinceMicros()
                 && clock.getNowMicros() - permit.getGivenMicros() < TimeUnit.MICROSECONDS.convert(LIFE)
-                && permit.getLastRequestId() == term.state().lastRequestId();
+                && (!permit.hasLastRequestId()
+                        || permit.getLastRequestId() == term.state().lastRequestId());
     }
 }

@@ -160,8 +160,7 @@ public final class ShardManager implements ControlPlugin {
     private Optional<List<ShardDescriptor>> splitLargest(TableDescriptor table, ShardPlanner planner) {
         Counterparts counterparts = new Counterparts(table.getShardsList());
         for (ShardDescriptor shard : table.getShardsList()) {
-            if (counterparts.isAtRest(shard)
-                    && keeper.reports().rows(shard) > maxShardRows) {
+            if (counterparts.isAtRest(shard) && keeper.reports().rows(shard) > maxShardRows) {
                 KeyRange keys = Messages.range(shard.getKeys());
                 List<Key> bounds = context.tablets(table.getId()).stream()
                         .map(tablet -> Key.from(tablet.getKeys().getStart()))

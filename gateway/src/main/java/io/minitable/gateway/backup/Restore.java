@@ -93,8 +93,18 @@ final class Restore {
     private void dropOwnTables(Cancellation cancellation) {
         var _ = cancellation.await(Futures.all(cancellation.await(cluster.refreshCatalog()).tables().stream()
                 .filter(table -> table.name().startsWith(namePrefix))
-                .map(table -> controllers.dropTable(table.name()))
+                .map(this::dropIfExists)
                 .toList()));
+    }
+
+    /** Another restore may have dropped it first. */
+    private CompletableFuture<String> dropIfExists(Catalog.Table table) {
+        return controllers
+                .dropTable(table.name())
+                .exceptionallyCompose(
+                        failure -> MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)
+                                ? CompletableFuture.completedFuture("")
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** The text names the table either exactly or as SQL would write it. */
@@ -132,7 +142,7 @@ final class Restore {
             String target = table.descriptor().getRestoringAs();
             if (Restores.isUnfinished(table) && (whole || find(sources, target).isPresent())) {
                 job.notice("dropping " + table.name() + ", an unfinished restore of \"" + target + "\"");
-                var _ = job.cancellation().await(controllers.dropTable(table.name()));
+                var _ = job.cancellation().await(dropIfExists(table));
             }
         }
     }
