@@ -21,7 +21,7 @@ The simulator used to switch its check of watermarks off once the controllers ha
 
 **Cost.** After controllers and sample servers have all restarted, a stuck table is refused even under `on_stale = 'mark'` or `read_at`. Records and reports have new fields, and old ones replay unchanged.
 
-**Left.** With the check on, 5 of 1,000 new seeds failed, all in one way. The controllers that a force gave up were still running, cut off together with a gateway,
+**Left.** With the check on, 5 of 1,000 new seeds failed, all within 4 s of a force of the controllers. In the one that was traced, those that it gave up were still running, cut off together with a gateway,
 and gave it their stuck watermark after the forced ones had given a higher. That side looks just like a healthy cluster with a stuck table, so no fix exists. The manual said
 that they do no harm, and now says this. The simulator skips those reads alone. A gateway that has heard of the force now rejects their answers.
 

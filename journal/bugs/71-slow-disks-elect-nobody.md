@@ -13,7 +13,7 @@ With slower disks a new leader also stepped down before the first acknowledgemen
 - No replica stands while its messages wait for its disk, nor for two to four times as long afterwards.
 - Beats say that a disk is slow. A leader waits for such a voter, and does not hand over to it.
 
-**Tried.** Counting late votes alone elected a leader, but three candidates split the vote for up to 15 terms, and 5 of 150 simulated runs lost a write to a second election.
+**Tried.** Counting late votes alone elected a leader, but three candidates split the vote for up to 15 terms, and in 5 of 150 simulated runs a second election made a write end with an unknown outcome. No acknowledged write was lost.
 With the pause it took at most 4 terms, and 1 of 600 runs met a second election. Those runs had syncs of up to 0.4, 0.8, 2 and 4 s.
 
 **Cost.** Nothing changes while syncs take under two ticks. One new field in the beat.
