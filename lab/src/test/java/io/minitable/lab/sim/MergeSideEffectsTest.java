@@ -1,5 +1,7 @@
 package io.minitable.lab.sim;
 
+import io.minitable.protocol.Delivery;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
@@ -50,8 +52,26 @@ class MergeSideEffectsTest {
     @ParameterizedTest
     @ValueSource(strings = {"50ms", "400ms"})
     void theSamplesKeepTheirHistoryThoughTheChangesDoNotFitInTheEntry(String tick) {
-        SampleScene scene = new SampleScene(
-                2, Map.of("tablet.tick", tick, "tablet.merge_bytes", "2kb", "sample.retention", "2min"), "100%");
+        assertHistorySurvivesAMerge(busyScene(tick));
+}
+
+@Test
+void theSamplesKeepTheHistoryOfAnIdleLeftHalfWhoseSegmentsAreLate() {
+SampleScene scene = busyScene("50ms");
+moveApart(scene);
+scene.runSeconds(3);
+String left = scene.leader(0).name();
+scene.network.hold(packet -> packet.message() instanceof Delivery && packet.from().equals(left));
+scene.world.schedule(Duration.ofMillis(700).toNanos(), scene.network::release);
+
+assertHistorySurvivesAMerge(scene);
+}
+
+private static SampleScene busyScene(String tick) {
+return new SampleScene(2, Map.of("tablet.tick", tick, "tablet.merge_bytes", "2kb", "sample.retention", "2min"), "100%");
+}
+
+private static void assertHistorySurvivesAMerge(SampleScene scene) {
         long watermark = scene.watermark();
         long tableId = scene.table().id();
         CompletableFuture<String> merged = scene.cluster

@@ -39,11 +39,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Merger {
     private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(5);
 
-    /** The longest that each half waits for the samples to get the changes that the merged log will lack. */
-    private static final Duration FORWARDING = Duration.ofSeconds(3);
+    
 
     /** The controllers have this long to remove a replica that is in the way, and that nothing here can explain. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -56,6 +55,10 @@ public final class Merger {
     private final Worker reader;
     private final long maxBytes;
     private final Counter merges;
+
+/** The longest that each half waits for the samples to get the changes that the merged log will lack. A catch-up takes two ticks. */
+private final Duration forwarding;
+
     private final Set<Long> absorbingIds = new HashSet<>();
     private final Map<Long, Long> blockedSinceNanos = new HashMap<>();
     private BiPredicate<Long, Long> owesChangesBefore = (_, _) -> false;
@@ -74,6 +77,7 @@ public final class Merger {
         this.abandonments = abandonments;
         this.reader = environment.newWorker("tablet-merge", 1);
         this.maxBytes = settings.mergeBytes();
+this.forwarding = settings.tick().multipliedBy(3).plusSeconds(3);
         this.merges = Counter.builder("minitable.tablet.merges")
                 .description("Tablets that a leader on this node has absorbed")
                 .register(environment.meters());
@@ -125,7 +129,7 @@ public final class Merger {
 
     /** A snapshot would take the place of a sample's recent history, on both its replicas at once. */
     private CompletableFuture<FrozenState> onceForwarded(Replica half, FrozenState state) {
-        long deadlineNanos = environment.loop().nanoTime() + FORWARDING.toNanos();
+        long deadlineNanos = environment.loop().nanoTime() + forwarding.toNanos();
         return awaitForwarded(half.id(), new Absorption(state).changesFrom(), deadlineNanos)
                 .thenApply(_ -> state);
     }
@@ -157,7 +161,7 @@ public final class Merger {
                 .build();
         return environment
                 .rpc()
-                .call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, FETCH_TIMEOUT)
+                .call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, FETCH_TIMEOUT.plus(forwarding))
                 .thenCompose(state -> onceForwarded(leader, state))
                 .thenCompose(state -> new Absorption(state).fits(leader.tablet().record())
                                 && !replicas.isFenced(request.getFrozenTabletId())
