@@ -10,7 +10,8 @@ reads gave a watermark 3.8 s below one that had already been returned, and lacke
 **Fix.** Controllers cannot tell a restart of all three from a restore, so either begins a new history, as a force does (`Doubts`). Each watermark records the
 history in which it is known to be the highest. One from an earlier history is in doubt: queries wait, and then fail with `57P03`. The doubt ends in two ways.
 
-- The watermark passes the time at which the new history was noticed.
+- The watermark passes the time at which the new history was noticed, and every node has been heard or has had 3 s. Two of 1,200 seeds showed the need for
+  that: the tablets had gone back too, and only one gateway knew that the clock had been ahead of the date.
 - Both replicas of one shard report a bound that is no higher (`ServedBounds`). Each bound covers a watermark that was beyond doubt, and all the frontiers that its process has reported since.
   So a stuck table is still answered, marked, when only the controllers restarted.
 
@@ -25,6 +26,6 @@ The simulator used to switch its check of watermarks off once the controllers ha
 and gave it their stuck watermark after the forced ones had given a higher. That side looks just like a healthy cluster with a stuck table, so no fix exists. The manual said
 that they do no harm, and now says this. The simulator skips those reads alone. A gateway that has heard of the force now rejects their answers.
 
- The bound misses a shard's replicas if both were paused, replaced and resumed within the forgotten history. The restore with memory has no test, since the simulator cannot stage it.
+ Nor can anything help if the clock was ahead of the date, and every node in reach went back with the controllers. The bound misses a shard's replicas if both were paused, replaced and resumed within the forgotten history. The restore with memory has no test, since the simulator cannot stage it.
 
 **Test.** `ForgottenWatermarkTest`, and `RisingWatermarks` in every seed.

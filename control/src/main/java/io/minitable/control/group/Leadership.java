@@ -177,6 +177,11 @@ public final class Leadership implements ControlContext {
     }
 
     @Override
+    public boolean hasHeardEveryone() {
+        return requireLeader().hasHeardEveryone();
+    }
+
+    @Override
     public List<TabletRoute> tablets(long tableId) {
         return requireLeader().routes(tableId);
     }

@@ -47,7 +47,9 @@ final class Doubts {
     /** A watermark that is about to be proposed, with the history in which it is beyond doubt. */
     WatermarkRecord stamp(WatermarkRecord next, TableDescriptor table) {
         long history = history();
-        boolean sure = next.getWatermark() >= noticedAtMicros || ledger.history(table.getId()) == history;
+        // If the tablets went back too, only a node that kept running knows how far the clock had come.
+        boolean sure = ledger.history(table.getId()) == history
+                || (next.getWatermark() >= noticedAtMicros && context.hasHeardEveryone());
         return next.toBuilder()
                 .setHistory(sure ? history : ledger.history(table.getId()))
                 .build();

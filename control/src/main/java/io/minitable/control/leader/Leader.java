@@ -163,6 +163,10 @@ public final class Leader {
                 .toList();
     }
 
+    public boolean hasHeardEveryone() {
+        return nodes.hasHeardEveryone();
+    }
+
     public List<TabletRoute> routes(long tableId) {
         return listings.routes(tableId);
     }

@@ -46,6 +46,9 @@ public interface ControlContext {
     /** The nodes with this role, oldest first. An identity that is not among them is gone. */
     List<Member> nodes(NodeRole role);
 
+    /** Whether every node has sent this leader a heartbeat, or has had the time to. */
+    boolean hasHeardEveryone();
+
     /** A table's tablets in key order, with their leaders where known; none if there is no such table. */
     List<TabletRoute> tablets(long tableId);
 

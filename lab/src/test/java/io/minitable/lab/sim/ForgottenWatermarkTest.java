@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.cluster.WatermarkReader;
+import io.minitable.rpc.cluster.WatermarkReading;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,35 @@ class ForgottenWatermarkTest {
 
         assertThat(scene.watermark()).isEqualTo(last);
         scene.finish();
+    }
+
+    @Test
+    void aWholeClusterThatWentBackWaitsForAGatewayThatRemembersItsClock() {
+        List<SimulatedNode> victims = scene.cluster.nodes().stream()
+                .filter(node -> !node.name().equals("g1"))
+                .toList();
+        List<SimulatedNode.Backup> backups =
+                victims.stream().map(SimulatedNode::backUp).toList();
+        // Each of these puts the clock further ahead of the date.
+        for (int restart = 0; restart < 5; restart++) {
+            controllers.forEach(SimulatedNode::restart);
+            scene.cluster.awaitHealthy();
+            scene.put(1);
+            scene.workload.awaitFresh(TABLE);
+        }
+        long tableId = scene.table().id();
+        long last = scene.watermark();
+        scene.network.isolate("operator");
+        scene.network.isolate("g1");
+        victims.forEach(SimulatedNode::crash);
+        victims.forEach(node -> node.restore(backups.get(victims.indexOf(node))));
+        scene.world.schedule(Duration.ofSeconds(2).toNanos(), scene.network::heal);
+
+        SimulatedNode gateway = scene.cluster.node("g2");
+        WatermarkReading first = scene.world.await(new WatermarkReader(gateway.process(), gateway.agent())
+                .readAtLeast(List.of(tableId), 0, Duration.ofSeconds(20)));
+
+        assertThat(first.watermark(tableId)).isGreaterThan(last);
     }
 
     private long writeAndGetStuck() {

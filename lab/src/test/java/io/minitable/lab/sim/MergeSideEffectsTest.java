@@ -1,10 +1,9 @@
 package io.minitable.lab.sim;
 
-import io.minitable.protocol.Delivery;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
+import io.minitable.protocol.Delivery;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.methods.TabletAdminMethods;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,25 +53,27 @@ class MergeSideEffectsTest {
     @ValueSource(strings = {"50ms", "400ms"})
     void theSamplesKeepTheirHistoryThoughTheChangesDoNotFitInTheEntry(String tick) {
         assertHistorySurvivesAMerge(busyScene(tick));
-}
+    }
 
-@Test
-void theSamplesKeepTheHistoryOfAnIdleLeftHalfWhoseSegmentsAreLate() {
-SampleScene scene = busyScene("50ms");
-moveApart(scene);
-scene.runSeconds(3);
-String left = scene.leader(0).name();
-scene.network.hold(packet -> packet.message() instanceof Delivery && packet.from().equals(left));
-scene.world.schedule(Duration.ofMillis(700).toNanos(), scene.network::release);
+    @Test
+    void theSamplesKeepTheHistoryOfAnIdleLeftHalfWhoseSegmentsAreLate() {
+        SampleScene scene = busyScene("50ms");
+        moveApart(scene);
+        scene.runSeconds(3);
+        String left = scene.leader(0).name();
+        scene.network.hold(
+                packet -> packet.message() instanceof Delivery && packet.from().equals(left));
+        scene.world.schedule(Duration.ofMillis(700).toNanos(), scene.network::release);
 
-assertHistorySurvivesAMerge(scene);
-}
+        assertHistorySurvivesAMerge(scene);
+    }
 
-private static SampleScene busyScene(String tick) {
-return new SampleScene(2, Map.of("tablet.tick", tick, "tablet.merge_bytes", "2kb", "sample.retention", "2min"), "100%");
-}
+    private static SampleScene busyScene(String tick) {
+        return new SampleScene(
+                2, Map.of("tablet.tick", tick, "tablet.merge_bytes", "2kb", "sample.retention", "2min"), "100%");
+    }
 
-private static void assertHistorySurvivesAMerge(SampleScene scene) {
+    private static void assertHistorySurvivesAMerge(SampleScene scene) {
         long watermark = scene.watermark();
         long tableId = scene.table().id();
         CompletableFuture<String> merged = scene.cluster

@@ -84,8 +84,8 @@ public final class Forwarder {
 
     /** Whether a sample replica that answers has yet to get changes of this tablet from before a time. */
     public boolean owesChangesBefore(long tabletId, long time) {
-// A feed that rests does not know its frontier.
-links.values().forEach(link -> link.live.wakeAll());
+        // A feed that rests does not know its frontier.
+        links.values().forEach(link -> link.live.wakeAll());
         return peers().stream()
                 .flatMap(peer -> peer.feeds().stream())
                 .filter(feed -> feed.id().tabletId() == tabletId)

@@ -42,8 +42,6 @@ public final class Merger {
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(5);
 
-    
-
     /** The controllers have this long to remove a replica that is in the way, and that nothing here can explain. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -56,8 +54,8 @@ public final class Merger {
     private final long maxBytes;
     private final Counter merges;
 
-/** The longest that each half waits for the samples to get the changes that the merged log will lack. A catch-up takes two ticks. */
-private final Duration forwarding;
+    /** The longest that each half waits for the samples to get the changes that the merged log will lack. A catch-up takes two ticks. */
+    private final Duration forwarding;
 
     private final Set<Long> absorbingIds = new HashSet<>();
     private final Map<Long, Long> blockedSinceNanos = new HashMap<>();
@@ -77,7 +75,7 @@ private final Duration forwarding;
         this.abandonments = abandonments;
         this.reader = environment.newWorker("tablet-merge", 1);
         this.maxBytes = settings.mergeBytes();
-this.forwarding = settings.tick().multipliedBy(3).plusSeconds(3);
+        this.forwarding = settings.tick().multipliedBy(3).plusSeconds(3);
         this.merges = Counter.builder("minitable.tablet.merges")
                 .description("Tablets that a leader on this node has absorbed")
                 .register(environment.meters());
@@ -161,7 +159,11 @@ this.forwarding = settings.tick().multipliedBy(3).plusSeconds(3);
                 .build();
         return environment
                 .rpc()
-                .call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, FETCH_TIMEOUT.plus(forwarding))
+                .call(
+                        request.getSource().getAddress(),
+                        TabletAdminMethods.FETCH_FROZEN,
+                        fetch,
+                        FETCH_TIMEOUT.plus(forwarding))
                 .thenCompose(state -> onceForwarded(leader, state))
                 .thenCompose(state -> new Absorption(state).fits(leader.tablet().record())
                                 && !replicas.isFenced(request.getFrozenTabletId())
