@@ -56,3 +56,9 @@ select generate_series(0, 3.50, 1), generate_series(0.25, 100, 30)
 -- Logarithms and powers, on and near a boundary.
 select id, ln(abs(w) + 2)::text, log(abs(n) + 0.5)::text, log(3, abs(n) + 1)::text, ln(1 + id / 10000.0)::text, exp(id / 7.0 - 5)::text, (1.05 ^ id)::text, power(abs(n) + 0.1, 0.5)::text, power(-0.5, id % 9 - 4)::text, power(0.0, id % 3)::text from mixed order by 1
 select id, round(ln(abs(w) + 2), 20), (2::numeric ^ (id % 63) + 1)::bigint, round(power(id + 0.05, 2), 3), floor(log(10::numeric ^ (id % 16) - id % 2 * 0.5)), ceil(exp(ln(id + 1.0))), exp(ln(id + 1.0)) < id + 1 from mixed order by 1
+select round(stddev(id * 10 + 100000000000000000000.00), 2), var_pop(id + 100000000000000000000.00)::bigint, variance(w), stddev_pop(w), var_samp(n::numeric(18,3) + 100000000000000) from mixed
+select (avg(id + 1800000000000000000) - min(id + 1800000000000000000))::float8, (avg(id + 1800000000000000000) - 1800000000000000000)::real from mixed where id < 10
+select id, ((id + 1e17) / 2.0 - 5e16)::float8 from mixed m order by id
+select id, (array[12345678901234567.89, 1234567.0123456789]::numeric(30,10)[] || id / 4.0)::numeric(30,10)[], (case when id = 2 then array[id / 3.0] else array[w] end)::numeric(30,10)[] from mixed m order by id
+select id, string_to_array('9007199254740993,2.5,-' || id, ',')::numeric[]::bigint[], coalesce(array[b]::numeric[], array[id / 2.0])::bigint[] from mixed m order by id
+select round(stddev(distinct id % 7 * 10 + 10000000000000000.00), 2), round(var_pop(distinct s), 20), round(variance(distinct n), 8) from mixed

@@ -109,3 +109,4 @@ select code, case when code = 'en' then (select sum(1 / (id - id)) from mixed) e
 select 'a' || (select max(t::int) from mixed) from langs
 select count(*) from langs where code = 'en' and length(name) > (select max(1 / (id - id)) from mixed)
 select sum(1 / (id - id)), (select count(*) from langs) from mixed
+select w::int from mixed

@@ -336,3 +336,18 @@ select host, count(distinct bytes) from docs group by 1 order by 2 desc, 1 limit
 select * from (select host, rank() over (order by count(*) desc) r from docs group by 1) t where r <= 3 order by 2, 1
 select day, sum(sum(n)) over (order by day), avg(x), min(x) from (select fetched::date as day, 1 n, bytes x from docs union all select day, -1, amount from orders) u group by 1 order by 1
 select count(*) filter (where least(qty / 3.0 * 3, 5) >= qty), count(*) filter (where greatest(price / (qty + 1), 10) > 10) from sales
+select interval '01:30.5', interval '-1 day -59:59.25', interval '1:02:03.5', '30'::interval day, cast('2' as interval hour), timestamp '2024-05-31' - '30'::interval day
+select timestamptz '2024-07-01 10:00 MET', timestamptz '2024-07-01 10:00 mest', timestamptz '2012-07-01 10:00 MSK', timestamptz '2008-07-01 10:00 MSK', timestamptz '1980-07-01 10:00 SGT'
+select id, (tz - interval '12 years') at time zone 'MSK', (ts - interval '16 years') at time zone 'msk', tz at time zone 'MET' from mixed m where tz > '2020-01-01' and ts > '2020-01-01' order by id
+select id, (tz - interval '2100 years')::text, to_json(tz - interval '2100 years'), jsonb_build_object(tz, 1, ts, 2) from mixed m where tz > '2020-01-01' and ts > '2020-01-01' order by id
+select id, array[j] = array['1'::jsonb], array_position(array[j], '1'), array_remove(array[j, '2'], '1.00'), array[j] <@ array['1'::jsonb], j = any (array(select j)) from (select id, (id || '.0')::jsonb j from mixed m) t order by id
+select var_pop(f), stddev_pop(f), var_samp(f) from (values ('Infinity'::float8)) t (f)
+select k, var_pop(f) over (order by k), stddev(f) filter (where k < 3) over (order by k) from (values (1, 1), (2, 3), (3, 'Infinity'::float8), (4, null)) t (k, f) order by k
+select variance(distinct f), stddev(f) from (values (1), ('NaN'::float8), (1)) t (f)
+select count(*) from mixed m where s <> 0 and i / s = id or s = 0 or i % s = b
+select id, s = 0 or (select max(length(code) / m.s) from langs) > 0, s <> 0 and exists (select from langs where length(code) / m.s > 0) from mixed m order by id
+select array[s, s], 7 = any (array[s, s]), count(*) from mixed m group by array[s, s] order by 1
+select count(distinct (select max(code) from langs where code > t)) from mixed
+select id, x::date, x::timestamp, x::timestamptz, (x || ' Asia/Tokyo')::timestamptz, (x || ' PST')::timestamp from (select id, 'March ' || id % 28 + 1 || ', 2024 2:30 am' x from mixed m) t order by id
+select id, ('3/' || id % 28 + 1 || '/0044 BC')::date, (id % 12 || ':5 pm')::time, (id || '.5 days ago')::interval, ('P' || id || 'Y2DT3H')::interval, (id || '00000 hours -1 mon 1.5 ms')::interval, ('2024010' || id % 9 + 1)::timestamptz from mixed m order by id
+select count(*), sum(x), min(x), max(x), (select sum(y) from generate_series(3000, -0.125, -0.125) y) from generate_series(-0.25, 30000.1, 0.75) x

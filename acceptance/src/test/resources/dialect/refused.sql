@@ -18,7 +18,6 @@ select current_time
 select 'NaN'::numeric
 select 'infinity'::timestamp
 select url from docs for update
-with r as (select random() x) select * from r a, r b
 select regexp_replace(t, 'x*', '-', 'g') from mixed
 select to_char(r, '9999999.9') from mixed
 select pg_size_pretty(n / 3) from mixed where id = 0

@@ -87,3 +87,16 @@ drop table crawled cascade
 select * from top
 drop view constants
 select count(*) from pg_views where schemaname = 'public'
+
+-- A whole row has the columns that its table has now.
+create table laps (id int primary key, took text)
+insert into laps values (1, 'long')
+create view as_json as select to_jsonb(l) as doc, (select to_jsonb(s) from (select l.*) s) as kept from laps l
+alter table laps rename took to lap_time
+alter table laps add column extra int default 3
+select * from as_json
+create view price as select id::numeric(5,1) as p from laps
+create or replace view price as select id::numeric(8,3) as p from laps
+create or replace view price as select (id + 1)::numeric(5,1) as p from laps
+select * from price
+drop table laps cascade

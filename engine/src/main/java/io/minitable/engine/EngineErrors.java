@@ -48,7 +48,9 @@ final class EngineErrors {
             rule("Syntax Error: Like pattern", "22025"),
             rule("Binder Error: PERCENTILEs can only", "22003"),
             rule("Conversion Error: Could not convert string", "22P02"),
-            rule("Conversion Error: .*(out of range|[Oo]verflow|Could not cast value|Casting value)", "22003"),
+            rule(
+                    "Conversion Error: .*(out of range|[Oo]verflow|Could not cast value|Casting value|Failed to cast decimal)",
+                    "22003"),
             rule("Conversion Error", "22P02"),
             rule("Out of Range Error: cannot take logarithm", "2201E"),
             rule("Out of Range Error: cannot take square root", "2201F"),

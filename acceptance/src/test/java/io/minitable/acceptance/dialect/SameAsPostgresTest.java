@@ -300,6 +300,24 @@ class SameAsPostgresTest {
 
     @ParameterizedTest
     @EnumSource
+    void theUsesOfACommonTableAgree(Reading reading) throws IOException, SQLException {
+        assertSameText(reading, lines("common"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eachVolatileCallIsDrawnOnceForEachRow(Reading reading) throws IOException, SQLException {
+        assertSameText(reading, lines("draws"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theRowsOfASetKeepTheirOrder(Reading reading) throws IOException, SQLException {
+        assertSameText(reading, lines("orders"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void jsonHasTheSameText(Reading reading) throws IOException, SQLException {
         assertSameText(reading, lines("json"));
     }
@@ -345,7 +363,7 @@ class SameAsPostgresTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-            round(stddev_pop(id / 3.0), 20);       has only 15 digits
+            round(stddev_pop(distinct id / 3.0), 20); has only 15 digits
             round(sum(distinct id / 6.0));         too near a boundary
             floor(sum(distinct id / 6.0) * 2);     too near a boundary
             sum(distinct id / 6.0) >= 0.5;         too near a boundary
@@ -366,6 +384,25 @@ class SameAsPostgresTest {
                         "select id, round(sum(b / 3.0), 2) from mixed group by id order by 1",
                         "select account_id, round(sum(qty / 6.0)), floor(sum(qty / 3.0)), sum(qty / 3.0) >= sum(qty) / 3, (avg(qty / 3.0) * 1.5)::int, round(sum(-price / 7), 18),  ceil(max(qty / 3.0) * 3) from sales group by 1 order by 1",
                         "select id, trunc(sum(1 / 3.0) over (order by id)), round(avg(n / 7) filter (where ok) over (), 19) from mixed order by 1"));
+    }
+
+    @Test
+    void anInfinityLateInALongResultIsNoOverflow() throws SQLException {
+        assertSameText(Reading.SOURCE, List.of("""
+                select sum(case when id = 99000 then 'Infinity'::float8 else 1 end) over (rows unbounded preceding), repeat('x', 300) || id
+                from generate_series(1, 100000) id"""));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel(Reading reading) throws SQLException {
+        assertSameText(
+                reading,
+                List.of(
+                        "select round(stddev((id + 1000000000000000000) / 2.0), 2) from mixed",
+                        "select round(sum((id + 1e17) / 2.0) - count(*) * 5e16, 2) from mixed",
+                        "select round(stddev((id * 10 + 10000000000000000) / 2.0), 2), round(stddev_pop(id / 3.0), 20) from mixed",
+                        "select (sum((id + 1e17) / 2.0) - count(*) * 5e16)::float8, (max((id + 1e17) / 2.0) - 5e16)::float8 from mixed"));
     }
 
     /** The executor holds 18 digits, so the last row sends the query to DuckDB after some pages have gone out. */
@@ -413,7 +450,7 @@ class SameAsPostgresTest {
             select %s from mixed;                        length(repeat('x', 60000 - id - %d))
             select %s from mixed;                        length(lpad(t, 60000 - %d))
             select %s from mixed;                        length(replace('aaaaaa' || id + %d, 'a', repeat('b', 9000)))
-            select %s;                                   (select count(*) from generate_series(0.5, 120000 - %d))
+            select %s;                                   (select count(*) from generate_series(0.5, 400000 - %d))
             delete from mixed where 0 > greatest(%s) returning id; length(repeat('x', 60000 - id - %d))
             """)
     void manyCallsMayEachBuildALargeValue(String statement, String call) throws SQLException {

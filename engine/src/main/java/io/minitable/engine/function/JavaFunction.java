@@ -41,6 +41,7 @@ public enum JavaFunction {
 
     /** The {@linkplain ZoneFunction#numberOf number} of a named time zone. */
     ZONE_NUMBER(given -> Integer.toString(ZoneFunction.numberOf(given[0]))),
+    READ_TIME(given -> TimeReader.PROVIDED.get().read(given[0], given[1], given[2])),
     /** The digits of a {@linkplain Recipes recipe}. */
     NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),
     NUMERIC_SCALE(given -> Integer.toString(Recipes.evaluate(given[0]).scale())),

@@ -37,8 +37,12 @@ public final class Regions {
     /** The library has these only under {@code Etc/}. */
     private static final Set<String> UNIVERSAL = Set.of("UTC", "GMT", "GMT0", "GMT+0", "GMT-0");
 
-    private static final List<String> NAMES = Stream.concat(
-                    org.threeten.bp.ZoneId.getAvailableZoneIds().stream(), UNIVERSAL.stream())
+    /** The one abbreviation whose offset has changed lately. It has no summers, and Moscow has had none since it changed. */
+    private static final String MOSCOW_STANDARD = "MSK";
+
+    private static final List<String> NAMES = Stream.of(
+                    org.threeten.bp.ZoneId.getAvailableZoneIds(), UNIVERSAL, Set.of(MOSCOW_STANDARD))
+            .flatMap(Set::stream)
             .sorted()
             .toList();
     private static final Map<String, String> IDS =
@@ -74,6 +78,11 @@ public final class Regions {
         return nameOf(zone.getId());
     }
 
+    /** The zone, or the offset, that {@link #nameOf} was given. */
+    public static ZoneId restored(String name) {
+        return find(name).orElseGet(() -> ZoneId.of(name));
+    }
+
     private static String nameOf(String id) {
         return id.startsWith(PREFIX) ? id.substring(PREFIX.length()) : id;
     }
@@ -89,6 +98,13 @@ public final class Regions {
     }
 
     private static org.threeten.bp.zone.ZoneRules carried(String name) {
+        if (name.equals(MOSCOW_STANDARD)) {
+            var changes = carried("Europe/Moscow").getTransitions().stream()
+                    .filter(change -> change.getDateTimeBefore().getYear() > 2010)
+                    .toList();
+            var first = changes.getFirst().getOffsetBefore();
+            return org.threeten.bp.zone.ZoneRules.of(first, first, changes, changes, List.of());
+        }
         return org.threeten.bp.zone.ZoneRulesProvider.getRules(UNIVERSAL.contains(name) ? "Etc/UTC" : name, true);
     }
 

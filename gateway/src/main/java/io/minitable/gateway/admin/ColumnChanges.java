@@ -6,9 +6,8 @@ import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.Defaults;
-import io.minitable.sql.parse.Parser;
+import io.minitable.sql.bind.WrittenDefault;
 import io.minitable.sql.syntax.Errors;
-import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Statement;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ final class ColumnChanges {
             return column;
         }
         Column written = withDefault(column, sql);
-        return isConstant(Parser.parseExpression(sql))
+        return WrittenDefault.isConstant(column, sql)
                 ? new Column(column.name(), column.type(), column.notNull(), defaultNow(written))
                 : written;
     }
@@ -96,11 +95,11 @@ final class ColumnChanges {
         return new Column(column.name(), column.type(), column.notNull(), value, column.defaultSql(), false);
     }
 
-    /** A constant is computed here, so that it means the same in every time zone. */
+    /** A constant is computed here, once. */
     private Column withDefault(Column column, String sql) {
-        Column written = column.withDefaultSql(sql);
-        var _ = Defaults.isVolatile(written, context.namespace());
-        return isConstant(Parser.parseExpression(sql))
+        var _ = Defaults.isVolatile(column.withDefaultSql(sql), context.namespace());
+        Column written = column.withDefaultSql(WrittenDefault.pinned(column, sql, context.namespace()));
+        return WrittenDefault.isConstant(column, sql)
                 ? column.withDefaultSql(Defaults.literal(column, defaultNow(written)))
                 : written;
     }
@@ -109,16 +108,5 @@ final class ColumnChanges {
         Object value =
                 context.values(Defaults.query(column, context.namespace(), 1)).getFirst();
         return value == null ? null : column.coerce(value);
-    }
-
-    /** Judged as written, since binding turns {@code now()} into a constant too. */
-    private static boolean isConstant(Expression expression) {
-        return switch (expression) {
-            case Expression.Literal _ -> true;
-            case Expression.Cast cast -> isConstant(cast.value());
-            case Expression.ArrayOf array -> array.elements().stream().allMatch(ColumnChanges::isConstant);
-            case Expression.Operator operator -> operator.operands().stream().allMatch(ColumnChanges::isConstant);
-            default -> false;
-        };
     }
 }

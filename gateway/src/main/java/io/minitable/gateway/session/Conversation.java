@@ -119,7 +119,7 @@ final class Conversation {
         List<PgType> declared =
                 parse.parameterOids().stream().map(Conversation::parameterType).toList();
         return statements.isEmpty()
-                ? new Prepared(null, declared, null, "", 0)
+                ? new Prepared(null, declared, null, "", 0, session.clock())
                 : dispatcher.prepare(
                         statements.getFirst(),
                         declared,
@@ -165,7 +165,7 @@ final class Conversation {
             values.add(bind.parameterFormats()
                     .decode(i, types.get(i), bind.parameters().get(i), clock));
         }
-        return new Portal(statement.statement(), new Parameters(types, values), bind.resultFormats(), statement);
+        return new Portal(statement.statement(), statement.with(values), bind.resultFormats(), statement);
     }
 
     private void describe(Message.Describe describe) {

@@ -130,8 +130,7 @@ final class CursorCommands {
         }
         BoundQuery arguments = context.bindValues(execute.arguments(), target.parameterTypes(), parameters);
         return new Plan(arguments.parameterTypes(), target.columns(), () -> {
-            Plan plan = dispatcher.plan(
-                    statement, new Parameters(target.parameterTypes(), context.values(arguments)), context);
+            Plan plan = dispatcher.plan(statement, target.with(context.values(arguments)), context);
             target.requireSameColumns(plan.columns());
             return plan.action().get();
         });

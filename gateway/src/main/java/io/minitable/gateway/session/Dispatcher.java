@@ -73,7 +73,7 @@ final class Dispatcher {
         types.addAll(declared.subList(Math.min(types.size(), declared.size()), declared.size()));
         // The client sends a name for a parameter such as $1::regclass, and the cast looks it up.
         types.replaceAll(type -> type.isObjectName() ? PgType.TEXT : type);
-        return new Prepared(statement, types, plan.columns(), shownText, textLength);
+        return new Prepared(statement, types, plan.columns(), shownText, textLength, session.clock());
     }
 
     /** Shows this text to other sessions, from now until the next. */

@@ -89,7 +89,7 @@ final class KeptPlans {
             return Kept.NOTHING;
         }
         Namespace namespace = new Timeless(new SessionNamespace(services, session, catalog, new Cancellation()));
-        Parameters parameters = Parameters.toDescribe(prepared.parameterTypes());
+        Parameters parameters = prepared.with(null);
         ReadSettings reads = session.settings().reads();
         try {
             if (prepared.statement() instanceof Statement.Write write && prepared.columns() == null) {

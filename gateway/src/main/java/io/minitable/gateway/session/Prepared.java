@@ -1,9 +1,11 @@
 package io.minitable.gateway.session;
 
 import io.minitable.gateway.wire.StalePlanException;
+import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
+import java.time.Clock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +15,20 @@ import org.jspecify.annotations.Nullable;
  * @param statement null if the text was empty
  * @param columns null if it returns no rows
  * @param shownText what other sessions see while it runs
+ * @param clock by which its literals are read, as when it was prepared
  */
 record Prepared(
         @Nullable Statement statement,
         List<PgType> parameterTypes,
         @Nullable List<Table.Field> columns,
         String shownText,
-        int textLength) {
+        int textLength,
+        Clock clock) {
+
+    /** Without values, they only describe it. */
+    Parameters with(@Nullable List<@Nullable Object> values) {
+        return new Parameters(parameterTypes, values, clock);
+    }
 
     /** The client has been told the columns, and would misread others. */
     void requireSameColumns(@Nullable List<Table.Field> bound) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of the binder share while they work on one statement. */
@@ -28,17 +29,21 @@ final class BindContext implements Typing.Session {
     private final Namespace namespace;
     private final List<PgType> parameterTypes;
     private final @Nullable List<@Nullable Object> parameterValues;
+    private final @Nullable Clock preparedAt;
     private final Variables variables = new Variables();
     private final Typing typing = new Typing(this);
     private final Budget budget = new Budget();
     private final Relations relations = new Relations(this);
     private final Map<Variable, List<Variable>> primaryKeys = new HashMap<>();
-    private int volatileCalls;
+
+    private int draws;
+    private BiConsumer<String, Scalar.Constant> literals = (_, _) -> {};
 
     BindContext(Namespace namespace, Parameters parameters) {
         this.namespace = namespace;
         this.parameterTypes = new ArrayList<>(parameters.types());
         this.parameterValues = parameters.values();
+        this.preparedAt = parameters.preparedAt();
     }
 
     Namespace namespace() {
@@ -97,6 +102,15 @@ final class BindContext implements Typing.Session {
         }
     }
 
+    void watchLiterals(BiConsumer<String, Scalar.Constant> watcher) {
+        literals = watcher;
+    }
+
+    @Override
+    public void noteLiteral(String text, Scalar.Constant value) {
+        literals.accept(text, value);
+    }
+
     @Override
     public ZoneId timeZone() {
         return namespace.timeZone();
@@ -104,7 +118,7 @@ final class BindContext implements Typing.Session {
 
     @Override
     public Clock literalClock() {
-        return relations.viewClock().orElseGet(this::sessionClock);
+        return relations.viewClock().orElseGet(() -> preparedAt == null ? sessionClock() : preparedAt);
     }
 
     @Override
@@ -139,16 +153,12 @@ final class BindContext implements Typing.Session {
         return new Relation.Scan(table, columns, samplePercent);
     }
 
+    int nextDraw() {
+        return draws++;
+    }
+
     /** The primary key of the table that a variable was scanned from, or nothing. */
     List<Variable> primaryKeyOf(Variable variable) {
         return primaryKeys.getOrDefault(variable, List.of());
-    }
-
-    void noteVolatileCall() {
-        volatileCalls++;
-    }
-
-    int volatileCalls() {
-        return volatileCalls;
     }
 }

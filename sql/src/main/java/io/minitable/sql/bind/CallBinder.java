@@ -7,6 +7,7 @@ import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.FunctionKind;
 import io.minitable.sql.function.IntervalAggregates;
 import io.minitable.sql.function.JsonFunctions;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.function.Typing;
@@ -83,9 +84,7 @@ final class CallBinder {
         }
         List<Scalar> arguments =
                 name.equals("make_interval") ? expressions.bindAll(intervalParts(call.arguments())) : arguments(call);
-        if (Scalars.VOLATILE.contains(name)) {
-            context.noteVolatileCall();
-        }
+
         return arguments.size() == 1 ? unary(call.name(), arguments.getFirst()) : scalar(call.name(), arguments);
     }
 
@@ -120,7 +119,10 @@ final class CallBinder {
                             .map(each -> each.type().is(PgType.BPCHAR) ? TextFunctions.withPadding(each) : each)
                             .toList());
         }
-        return typing.call(name.name(), arguments);
+        Scalar call = typing.call(name.name(), arguments);
+        return name.name().matches("random|gen_random_uuid")
+                ? PlanFunction.DRAW.call(call.type(), call, Scalars.integer(context.nextDraw()))
+                : call;
     }
 
     /** PostgreSQL compares integers of two sizes without converting the first, which is the result. */

@@ -2,6 +2,8 @@ package io.minitable.sql.bind;
 
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Typing;
+import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.SettleCommonTables;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Query.CommonTable;
@@ -13,32 +15,34 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 
-/** Binds one entry of {@code WITH} anew wherever it is used. */
+/** Binds one entry of {@code WITH} anew wherever it is used, and marks the uses that could disagree. */
 final class CommonTableBinder implements CommonTableUse {
     private final BindContext context;
     private final CommonTable definition;
     private final Scope scope;
-    private int uses;
+    private final int number;
+
     private int recursiveUses;
 
     CommonTableBinder(BindContext context, CommonTable definition, Scope scope) {
         this.context = context;
         this.definition = definition;
         this.scope = scope;
+        this.number = context.variables().create("", SqlType.UNKNOWN).id();
     }
 
     @Override
     public Output use() {
-        int volatileBefore = context.volatileCalls();
+
         Output output = definition.recursive()
                         && definition.query().body() instanceof SetOperation union
                         && union.operator() == SetOperator.UNION
                 ? recursive(union)
                 : plain();
-        if (++uses > 1 && context.volatileCalls() > volatileBefore) {
-            throw Errors.unsupported("using a common table that calls random() more than once");
-        }
-        return output;
+        Relation rows = output.relation();
+        return SettleCommonTables.mayDiffer(rows)
+                ? new Output(new CommonUse(number, rows.columns().size(), List.of(), rows).marked(), output.columns())
+                : output;
     }
 
     private Output plain() {

@@ -206,14 +206,16 @@ final class ComparisonBinder {
             return negateIf(quantified.all(), among(left, elements));
         }
         String operator = quantified.operator();
-        return junction(
-                quantified.all(),
-                elements.stream()
-                        .map(element -> Comparisons.isComparison(operator)
-                                ? compare(operator, List.of(left), List.of(element))
-                                : typing.call(operator, left, element))
-                        .map(condition -> typing.require("result of " + operator, condition, PgType.BOOL))
-                        .toList());
+        return Scalars.using(
+                left,
+                once -> junction(
+                        quantified.all(),
+                        elements.stream()
+                                .map(element -> Comparisons.isComparison(operator)
+                                        ? compare(operator, List.of(once), List.of(element))
+                                        : typing.call(operator, once, element))
+                                .map(condition -> typing.require("result of " + operator, condition, PgType.BOOL))
+                                .toList()));
     }
 
     private Scalar againstRows(Quantified quantified, List<Scalar> left, Output rows) {

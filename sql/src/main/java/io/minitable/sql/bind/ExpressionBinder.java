@@ -155,7 +155,7 @@ final class ExpressionBinder {
         if (table == null) {
             return bind(expression);
         }
-        List<Named> columns = item(new Query.Item(new Star(table), null));
+        List<Named> columns = context.relations().wholeRow(item(new Query.Item(new Star(table), null)));
         return JsonFunctions.row(
                 typing,
                 columns.stream()

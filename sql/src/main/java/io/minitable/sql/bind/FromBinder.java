@@ -210,8 +210,8 @@ final class FromBinder {
         both.output.columns().stream()
                 .filter(column -> !shared.contains(column.name()))
                 .forEach(columns::add);
-        Relation joined = new Relation.Join(
-                join.kind(), left.output.relation(), right.output.relation(), Scalars.and(conditions));
+        Relation joined = Draws.joined(
+                context, join.kind(), left.output.relation(), right.output.relation(), Scalars.and(conditions));
         return new Source(new Output(joined, columns), both.tables);
     }
 

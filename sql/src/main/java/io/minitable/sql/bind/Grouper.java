@@ -1,7 +1,9 @@
 package io.minitable.sql.bind;
 
 import io.minitable.core.SqlState;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Expression.Grouping;
@@ -89,7 +91,7 @@ final class Grouper {
     }
 
     Scalar rewrite(Scalar scalar) {
-        Optional<Variable> key = keys.find(scalar);
+        Optional<Variable> key = keyFor(scalar);
         if (key.isPresent() && !(scalar instanceof Constant)) {
             return key.get();
         }
@@ -99,6 +101,21 @@ final class Grouper {
             case Scalar.Subquery subquery -> subquery.map(this::rewrite).withRelation(correlated(subquery.relation()));
             default -> scalar.map(this::rewrite);
         };
+    }
+
+    /** An expression stands for a key that is written the same, even if that calls {@code random()}. */
+    private Optional<Variable> keyFor(Scalar scalar) {
+        return keys.find(scalar)
+                .or(() -> keys.lifted().stream()
+                        .filter(key -> Scalars.isVolatile(key.value())
+                                && asWritten(key.value()).equals(asWritten(scalar)))
+                        .map(Binding::variable)
+                        .findFirst());
+    }
+
+    private static Scalar asWritten(Scalar scalar) {
+        return Trees.replace(
+                scalar, part -> PlanFunction.DRAW.is(part) ? part.children().getFirst() : part);
     }
 
     /** A whole item of the select list, where a constant that is a key is NULL in the groupings that leave it out. */
@@ -126,7 +143,7 @@ final class Grouper {
 
     private Aggregate checked(Aggregate aggregate) {
         if (aggregate.name().equals("grouping")) {
-            return aggregate.map(argument -> keys.find(argument)
+            return aggregate.map(argument -> keyFor(argument)
                     .orElseThrow(() -> Failures.grouping("arguments to GROUPING must be grouping expressions")));
         } else if (Scalars.contains(aggregate, Variable.class::isInstance)
                 && !Scalars.contains(
@@ -145,10 +162,25 @@ final class Grouper {
         if (sets.size() > 1
                 || primaryKey.isEmpty()
                 || !primaryKey.stream().allMatch(column -> keys.find(column).isPresent())) {
-            throw Failures.grouping("column \"" + variable.name()
-                    + "\" must appear in the GROUP BY clause or be used in an aggregate function");
+            return inArrayKey(variable)
+                    .orElseThrow(() -> Failures.grouping("column \"" + variable.name()
+                            + "\" must appear in the GROUP BY clause or be used in an aggregate function"));
         }
         return keys.variableFor(variable);
+    }
+
+    /** An {@code ARRAY[a, b]} after {@code ANY} or as a JSON path is taken apart when it is bound, and may yet be a key. */
+    private Optional<Scalar> inArrayKey(Variable element) {
+        return keys.lifted().stream()
+                .filter(key -> sets.size() == 1
+                        && key.value() instanceof Scalar.Call array
+                        && array.name().equals("array")
+                        && array.arguments().contains(element))
+                .findFirst()
+                .map(key -> Scalars.call(
+                        "[]",
+                        key.variable(),
+                        Scalars.integer(key.value().children().indexOf(element) + 1)));
     }
 
     /** Call this after every expression has been rewritten. */
@@ -177,22 +209,11 @@ final class Grouper {
     }
 
     private static boolean takesRowsAsTheyCome(Binding call) {
-        return call.value() instanceof Aggregate aggregate
-                && aggregate.order().isEmpty()
-                && aggregate.name().matches("array_agg|string_agg");
+        return call.value() instanceof Aggregate aggregate && aggregate.takesRowsAsTheyCome();
     }
 
     private static Binding orderedBy(Binding call, Variable place) {
-        Aggregate bare = (Aggregate) call.value();
         return new Binding(
-                call.variable(),
-                new Aggregate(
-                        bare.name(),
-                        bare.arguments(),
-                        false,
-                        bare.filter(),
-                        List.of(new SortKey(place, false, false)),
-                        bare.side(),
-                        bare.type()));
+                call.variable(), ((Aggregate) call.value()).orderedBy(List.of(new SortKey(place, false, false))));
     }
 }

@@ -14,7 +14,6 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
 import java.math.BigDecimal;
 import java.time.Clock;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +34,10 @@ final class Relations {
     private final BindContext context;
     private final Map<Name, Source.Builder> sources = new LinkedHashMap<>();
     private final Map<Scalar, Origin> origins = new HashMap<>();
+
+    /** The columns that the sources of views have today, by those that the view knows. */
+    private final Map<List<Named>, List<Named>> wholeRows = new HashMap<>();
+
     private boolean recording;
 
     /** The view whose text is being bound. */
@@ -67,7 +70,20 @@ final class Relations {
         if (recording && inside == null && !(table instanceof Table.Virtual)) {
             record(written, output);
         }
-        return pinned.map(source -> asKnown(output, source)).orElse(output);
+        Output known = pinned.map(source -> asKnown(output, source)).orElse(output);
+        if (pinned.isPresent()) {
+            wholeRows.put(visible(known), visible(output));
+        }
+        return known;
+    }
+
+    private static List<Named> visible(Output output) {
+        return output.columns().stream().filter(column -> !column.hidden()).toList();
+    }
+
+    /** Even in a view, a whole row has the columns that its table has now. */
+    List<Named> wholeRow(List<Named> columns) {
+        return wholeRows.getOrDefault(columns, columns);
     }
 
     private Output expand(ViewDescriptor view) {
@@ -102,9 +118,8 @@ final class Relations {
     /** How a view's literals, such as {@code '2024-05-01'} or {@code 'now'}, are read while its text is being bound. */
     Optional<Clock> viewClock() {
         return Optional.ofNullable(inside)
-                .map(view -> Clock.fixed(
-                        Micros.toInstant(view.getCreatedMicros()),
-                        Regions.find(view.getTimeZone()).orElseGet(() -> ZoneId.of(view.getTimeZone()))));
+                .map(view ->
+                        Clock.fixed(Micros.toInstant(view.getCreatedMicros()), Regions.restored(view.getTimeZone())));
     }
 
     /** From now on, notes the tables, views and columns that the statement itself names. */

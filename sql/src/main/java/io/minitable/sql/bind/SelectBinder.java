@@ -85,7 +85,7 @@ final class SelectBinder {
     }
 
     private void filter(Scalar condition) {
-        relation = condition.equals(Constant.TRUE) ? relation : new Relation.Filter(relation, condition);
+        relation = Draws.filtered(context, relation, condition);
     }
 
     /** A position, the name of a result column, or else an expression. In {@code GROUP BY} an input column comes first. */

@@ -6,6 +6,8 @@ import io.minitable.engine.function.Regions;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Expression;
+import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Scalar;
 import java.util.HashSet;
@@ -26,6 +28,9 @@ public final class ViewBinder {
         } else if (create.columns().size() > output.columns().size()) {
             throw Errors.syntax("CREATE VIEW specifies more column names than columns");
         }
+        if (create.replace()) {
+            namespace.view(create.view()).ifPresent(old -> requireSameModifiers(old, create));
+        }
         ViewDescriptor.Builder view = ViewDescriptor.newBuilder()
                 .setName(create.view().name())
                 .setSql(create.sql())
@@ -44,5 +49,34 @@ public final class ViewBinder {
                     .setTypeOid(column.type().kind().oid());
         }
         return view.build();
+    }
+
+    /** The catalog compares the types, but keeps no modifiers. A column has those only if it is cast to them. */
+    private static void requireSameModifiers(ViewDescriptor old, Statement.CreateView create) {
+        List<List<Integer>> before = modifiers(old.getSql());
+        List<List<Integer>> after = modifiers(create.sql());
+        for (int i = 0; i < Math.min(before.size(), after.size()); i++) {
+            if (!before.get(i).isEmpty()
+                    && !after.get(i).isEmpty()
+                    && !before.get(i).equals(after.get(i))) {
+                throw SqlState.INVALID_TABLE_DEFINITION.error("cannot change data type of view column \""
+                        + old.getColumns(i).getName() + "\"");
+            }
+        }
+    }
+
+    /** Those of the first columns. A scale of 0 is as good as none. */
+    private static List<List<Integer>> modifiers(String sql) {
+        return Parser.parseQuery(sql).body() instanceof Query.Select select
+                ? select.items().stream()
+                        .map(Query.Item::value)
+                        .takeWhile(value -> !(value instanceof Expression.Star))
+                        .map(value -> value instanceof Expression.Cast cast
+                                ? cast.type().modifiers().stream()
+                                        .filter(each -> each != 0)
+                                        .toList()
+                                : List.<Integer>of())
+                        .toList()
+                : List.of();
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import com.google.common.math.LongMath;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
@@ -9,6 +10,8 @@ import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -23,6 +26,9 @@ import java.util.function.Function;
 record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggregate, Scalar> beside, Effort effort) {
     /** The squares of more digits could overflow as they are added up. */
     private static final int MAX_SQUARED_DIGITS = 14;
+
+    /** Three of these hold any numeric, and their products leave room for 10¹² rows. */
+    private static final int LIMB_DIGITS = 13;
 
     private static final long BILLION = 1_000_000_000;
 
@@ -47,6 +53,11 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
                 source.recipe(value())
                         .map(recipe -> Recipe.sequence(exactSum(recipe), Recipe.of(count()), Recipe.word("/")));
             case "min", "max" -> source.recipe(value()).map(this::extreme);
+            case String name
+            when Aggregates.SPREADS.contains(name) ->
+                source.recipe(value())
+                        .map(recipe ->
+                                spread(exactSum(recipe), exactSum(Recipe.sequence(recipe, recipe, Recipe.word("*")))));
             default -> Optional.empty();
         };
     }
@@ -94,14 +105,32 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
         if (original.name().equals("avg")) {
             return Optional.of(Recipe.sequence(sum(value()), Recipe.of(count()), Recipe.word("/")));
         }
-        if (!Aggregates.SPREADS.contains(original.name())
-                || original.distinct()
-                || value().type().precision() > MAX_SQUARED_DIGITS) {
+        if (!Aggregates.SPREADS.contains(original.name())) {
             return Optional.empty();
         }
+        if (!original.distinct()) {
+            return Optional.of(spread(sum(value()), squares()));
+        }
+        return effort == Effort.PLAIN || 2 * value().type().scale() > SqlType.MAX_DIGITS
+                ? Optional.empty()
+                : Optional.of(spread(
+                        sum(value()), Recipe.sequence(distinctSquares("<"), distinctSquares(">"), Recipe.word("+"))));
+    }
+
+    private Scalar spread(Scalar sum, Scalar squares) {
         Scalar enough =
                 original.name().endsWith("_pop") ? count() : Scalars.call("nullif", count(), Scalars.integer(1));
-        return Optional.of(Recipe.sequence(Recipe.of(enough), sum(value()), squares(), Recipe.word(original.name())));
+        return Recipe.sequence(Recipe.of(enough), sum, squares, Recipe.word(original.name()));
+    }
+
+    /** Of the values on one side of zero, whose squares differ just where they do. */
+    private Scalar distinctSquares(String side) {
+        SqlType type = SqlType.numeric(SqlType.MAX_DIGITS, 2 * value().type().scale());
+        return sum(Scalars.call(
+                "case",
+                Scalars.call(side, value(), Scalars.cast(Scalars.integer(0), value().type())),
+                PlanFunction.EXACT_PRODUCT.call(type, value(), value()),
+                Scalars.cast(Scalars.integer(0), type)));
     }
 
     private Scalar value() {
@@ -109,7 +138,9 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
     }
 
     private Scalar squares() {
-        if (!value().type().is(PgType.INT8)) {
+        if (value().type().precision() > MAX_SQUARED_DIGITS) {
+            return wideSquares();
+        } else if (!value().type().is(PgType.INT8)) {
             return sum(Numbers.square(value()));
         }
         // (h × 10⁹ + l)² = (h² × 10⁹ + 2hl) × 10⁹ + l²
@@ -125,6 +156,27 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
                 shift,
                 sumOfProducts(low, low),
                 plus);
+    }
+
+    /** Cuts the digits into limbs, and adds up the products of each pair of limbs apart. */
+    private Scalar wideSquares() {
+        List<Scalar> limbs = new ArrayList<>();
+        for (int digits = 0; digits < value().type().precision(); digits += LIMB_DIGITS) {
+            limbs.add(PlanFunction.LIMB.call(
+                    SqlType.BIGINT,
+                    value(),
+                    Constant.text(BigInteger.TEN.pow(digits).toString()),
+                    new Constant(LongMath.pow(10, LIMB_DIGITS), SqlType.BIGINT)));
+        }
+        List<Scalar> words = new ArrayList<>(List.of(Recipe.word(0)));
+        for (int i = 0; i < limbs.size(); i++) {
+            for (int j = i; j < limbs.size(); j++) {
+                BigInteger weight = BigInteger.TEN.pow((i + j) * LIMB_DIGITS).shiftLeft(i == j ? 0 : 1);
+                words.addAll(List.of(sumOfProducts(limbs.get(i), limbs.get(j)), Recipe.word(weight + ";*;+")));
+            }
+        }
+        words.add(Recipe.word("1E-" + 2 * value().type().scale() + ";*"));
+        return Recipe.sequence(words);
     }
 
     private Scalar sumOfProducts(Scalar one, Scalar other) {

@@ -1,7 +1,11 @@
 package io.minitable.sql.digits;
 
 import io.minitable.sql.function.CompareKeys;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -16,17 +20,23 @@ import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Applies {@link Decisions} and {@link Keys} to each operator of a query. Estimates are left to the engine's doubles,
  * since no digit of them is certain.
  */
 final class CompareExactly {
+    /** The doubles below it are nearer to their values than the slack of {@link Decisions}. */
+    private static final double LARGE_VALUE = 1e7;
+
     private final Variables variables;
     private final boolean estimated;
     private final Effort effort;
@@ -47,7 +57,30 @@ final class CompareExactly {
         return comparesDoubles;
     }
 
+    /** Every use gets the same recipes, since one of them will supply the others. */
+    private Relation withRecipes(CommonUse use) {
+        var source = new RecipeSource(variables, use.rows());
+        List<Binding> columns = new ArrayList<>(Binding.passThrough(use.rows().columns()));
+        List<CommonUse.Digits> recipes = new ArrayList<>();
+        for (Variable column : use.rows().columns().subList(0, use.width())) {
+            Optional<Scalar> plain = source.recipe(column);
+            plain.or(() -> estimated
+                            ? Optional.empty()
+                            : source.with(effort, variables).recipe(column))
+                    .ifPresent(recipe -> {
+                        columns.add(variables.bind("recipe", recipe));
+                        recipes.add(
+                                new CommonUse.Digits(column, columns.getLast().variable(), plain.isEmpty()));
+                    });
+        }
+        return new CommonUse(use.table(), use.width(), recipes, new Project(source.rows(), columns)).marked();
+    }
+
     private Relation rewrite(Relation operator) {
+        Optional<CommonUse> use = CommonUse.at(operator);
+        if (use.isPresent()) {
+            return withColumnsOf(operator, withRecipes(use.get()));
+        }
         if (operator instanceof SetOperation union
                 && union.operator() == SetOperator.UNION
                 && !union.all()
@@ -70,10 +103,11 @@ final class CompareExactly {
         boolean isCertain =
                 !estimated || (!readsEstimates && operator.scalars().stream().noneMatch(CompareExactly::hasSubquery));
         Effort spent = isCertain ? effort : Effort.PLAIN;
-        var decisions = new Decisions(source.with(spent, variables), readsEstimates, spent, onDoubles);
+        var decisions = new Decisions(source.with(spent, variables), source, readsEstimates, spent, onDoubles);
         var keys = new Keys(source, variables, readsEstimates, onDoubles);
         Relation decided = operator.map(
-                input -> input, scalar -> Trees.replace(scalar, part -> keys.apply(decisions.apply(part))));
+                input -> input,
+                scalar -> Trees.replace(scalar, part -> keys.apply(decisions.apply(withSmallValues(part)))));
         return switch (decided) {
             case Aggregation groups -> keys.grouped(groups);
             case Sort sort -> {
@@ -92,6 +126,28 @@ final class CompareExactly {
                 set.all() && set.operator() == SetOperator.UNION ? set : keys.unchanged(set, set.columns());
             default -> withColumnsOf(operator, decided.map(_ -> source.rows(), scalar -> scalar));
         };
+    }
+
+    /**
+     * A variance in doubles is only as good as the last digits of its values. If they are large, it fails, and so is worked out
+     * exactly in a second run.
+     */
+    private Scalar withSmallValues(Scalar part) {
+        if (part instanceof Scalar.Window window) {
+            return new Scalar.Window(
+                    (Scalar.Aggregate) withSmallValues(window.function()),
+                    window.partition(),
+                    window.order(),
+                    window.frame());
+        }
+        return !estimated
+                        && effort == Effort.FUNCTIONS
+                        && part instanceof Scalar.Aggregate spread
+                        && Aggregates.SPREADS.contains(spread.name())
+                ? spread.map(value -> value.type().isFloatingNumeric()
+                        ? PlanFunction.CERTAIN_BELOW.call(value.type(), value, Numbers.real(LARGE_VALUE))
+                        : value)
+                : part;
     }
 
     private static boolean hasSubquery(Scalar scalar) {

@@ -15,6 +15,7 @@ import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Rewrites the expressions that turn a floating numeric into something that is not approximate: a truth value, a rounded
@@ -24,17 +25,21 @@ import java.util.List;
  * a / b &gt; 0.5  →  CASE WHEN a / b is nearly 0.5 THEN key("a;b;/") &gt; key("0.5") ELSE a / b &gt; 0.5 END
  * </pre>
  *
+ * @param plain the same rows, with only the recipes that are cheap
  * @param textOnly leaves the other decisions to the doubles
  * @param effort that of the source. Unless it is plain, as for estimates, a value near a boundary is an error if it has no recipe
  * @param onDoubles is told of each comparison whose operands have no recipes
  */
-record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable onDoubles) {
+record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effort effort, Runnable onDoubles) {
     /** A layout of {@code to_char} has fewer. */
     private static final int LAYOUT_SCALE = 16;
 
     private static final int DOUBLE_DIGITS = 15;
 
     private static final double CANCELLED = 1e-9;
+
+    /** A float may lose its last three digits, as those of sums do. */
+    private static final double MOST_CANCELLED = 1e3;
 
     /** Each decision inside another's operand doubles the expression. */
     private static final int MAX_PARTS = 200_000;
@@ -50,16 +55,32 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
             case Cast cast
             when !textOnly && cast.value().type().isFloatingNumeric() && Numbers.isExact(cast.type()) ->
                 rounded(cast, cast.value(), cast.type().scale());
+            case Cast cast
+            when !textOnly
+                    && cast.value().type().isFloatingNumeric()
+                    && (cast.type().is(PgType.FLOAT8) || cast.type().is(PgType.FLOAT4)) -> asFloat(cast);
             case Call call
             when !textOnly
                     && !call.arguments().isEmpty()
                     && call.arguments().getFirst().type().isFloatingNumeric() -> call(call);
+            case Call call
+            when !textOnly && comparesElements(call) -> {
+                onDoubles.run();
+                yield call;
+            }
             default -> part;
         };
         if (!decided.equals(part) && Trees.size(decided) > MAX_PARTS) {
             throw new SqlState("54001").error("statement is too complex: it nests too many conditions on quotients");
         }
         return decided;
+    }
+
+    private static boolean comparesElements(Call call) {
+        return call.name().matches("[=<>@&]+|in|is distinct from|array_(positions?|remove|replace|sort)")
+                && call.arguments().stream()
+                        .anyMatch(array -> array.type().is(PgType.NUMERIC_ARRAY)
+                                && array.type().element().isFloatingNumeric());
     }
 
     private Scalar call(Call call) {
@@ -86,6 +107,44 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
             }
             default -> call;
         };
+    }
+
+    /** Where terms have cancelled, the double has few right digits left, or none. */
+    private Scalar asFloat(Cast cast) {
+        RecipeSource rows = cast.value() instanceof Call call && call.name().matches("[-+]") ? source : plain;
+        var bounds = new ErrorBounds(rows);
+        Optional<Scalar> recipe = rows.recipe(cast.value());
+        if (recipe.isEmpty()) {
+            return effort == Effort.FUNCTIONS ? unlessCancelled(cast) : cast;
+        } else if (bounds.keepsRelativeError(cast.value())) {
+            return cast;
+        }
+        Scalar exact = Scalars.cast(Recipe.valueOf(recipe.get(), SqlType.DOUBLE), cast.type());
+
+        return bounds.magnitude(cast.value())
+                .map(magnitude -> Scalars.call("case", hasCancelled(cast.value(), magnitude), exact, cast))
+                .orElse(exact);
+    }
+
+    /** A second run has recipes for the aggregates among the terms. */
+    private Scalar unlessCancelled(Cast cast) {
+        return ErrorBounds.sizeOfSum(cast.value())
+                .filter(_ -> !Scalars.isVolatile(cast))
+                .map(terms -> Scalars.call(
+                        "case",
+                        hasCancelled(cast.value(), terms),
+                        Scalars.cast(
+                                PlanFunction.CERTAIN_BELOW.call(SqlType.DOUBLE, terms, Numbers.real(0)), cast.type()),
+                        cast))
+                .orElse(cast);
+    }
+
+    private static Scalar hasCancelled(Scalar value, Scalar terms) {
+        return Scalars.call(
+                "<",
+                PlanFunction.PRODUCT.call(
+                        SqlType.DOUBLE, Numbers.real(MOST_CANCELLED), Scalars.call("abs", Numbers.asDouble(value))),
+                terms);
     }
 
     private Scalar formatted(Call call) {
@@ -134,7 +193,7 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
         Scalar error = PlanFunction.SUM.call(
                 SqlType.DOUBLE,
                 PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), size),
-                slack(0));
+                slack(comparison.arguments().getFirst(), 0));
         return Scalars.call(
                 "case",
                 Scalars.call("<", gap, error),
@@ -143,8 +202,11 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
     }
 
     /** The error of a sum whose terms cancel. It is allowed for where that costs only a second run. Those who ask for many digits have small terms. */
-    private Scalar slack(int digits) {
-        return Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
+    private Scalar slack(Scalar value, int digits) {
+        Scalar unseen = Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
+        return ErrorBounds.ofWrittenTerms(value)
+                .<Scalar>map(error -> PlanFunction.SUM.call(SqlType.DOUBLE, unseen, error))
+                .orElse(unseen);
     }
 
     /** The gap is how far the value lies from a boundary. A value whose terms are all zero has no error. */
@@ -194,7 +256,7 @@ record Decisions(RecipeSource source, boolean textOnly, Effort effort, Runnable 
                         enough,
                         Numbers.real(Math.pow(10, digits)),
                         Numbers.real(toNearest ? 0.5 : 0),
-                        slack(digits))
+                        slack(value, digits))
                 : enough;
     }
 

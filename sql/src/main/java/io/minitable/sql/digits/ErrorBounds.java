@@ -17,6 +17,8 @@ record ErrorBounds(RecipeSource source) {
     /** Times a {@link #magnitude}, this is far above the error. */
     static final double RELATIVE = 1e-12;
 
+    private static final double LAST_DIGIT = 1e-15;
+
     /** The words of recipes whose doubles keep their relative error. A difference, for one, can be nothing but error. */
     private static final Pattern HARMLESS_WORD = Pattern.compile("[*/]|negate|abs|sqrt|trim_scale|-?\\d.*");
 
@@ -52,6 +54,29 @@ record ErrorBounds(RecipeSource source) {
         };
     }
 
+    /** The error that a sum or a difference has from the last digits of its terms, for one that has no recipe. */
+    static Optional<Scalar> ofWrittenTerms(Scalar value) {
+        return sizeOfSum(value).map(size -> PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(LAST_DIGIT), size));
+    }
+
+    static Optional<Scalar> sizeOfSum(Scalar value) {
+        return isSum(value) ? Optional.of(sizeOfTerms(value)) : Optional.empty();
+    }
+
+    private static boolean isSum(Scalar value) {
+        return value instanceof Call call
+                && call.arguments().size() == 2
+                && call.name().matches("[-+]");
+    }
+
+    private static Scalar sizeOfTerms(Scalar value) {
+        return isSum(value)
+                ? PlanFunction.SUM.call(
+                        SqlType.DOUBLE,
+                        value.children().stream().map(ErrorBounds::sizeOfTerms).toList())
+                : Scalars.call("abs", Numbers.asDouble(value));
+    }
+
     private static Scalar plusOne(Scalar size) {
         return PlanFunction.SUM.call(SqlType.DOUBLE, size, Numbers.real(1));
     }
@@ -62,7 +87,7 @@ record ErrorBounds(RecipeSource source) {
                         magnitude(call.arguments().getLast()).map(last -> operator.call(SqlType.DOUBLE, first, last)));
     }
 
-    private boolean keepsRelativeError(Scalar value) {
+    boolean keepsRelativeError(Scalar value) {
         if (value instanceof Call call && Set.of("least", "greatest").contains(call.name())) {
             return call.arguments().stream().allMatch(this::keepsRelativeError);
         }

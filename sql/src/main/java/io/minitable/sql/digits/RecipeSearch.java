@@ -1,6 +1,7 @@
 package io.minitable.sql.digits;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
@@ -68,6 +69,13 @@ final class RecipeSearch {
     private Optional<Found> column(Relation relation, Variable column) {
         if (++steps > MAX_STEPS || !relation.columns().contains(column)) {
             return Optional.empty();
+        }
+        Optional<CommonUse> use = CommonUse.at(relation);
+        if (use.isPresent() && !use.get().recipes().isEmpty()) {
+            return use.get().recipes().stream()
+                    .filter(digits -> digits.column().equals(column) && (effort != Effort.PLAIN || !digits.isDear()))
+                    .findAny()
+                    .map(digits -> new Found(relation, digits.recipe()));
         }
         return switch (relation) {
             case Project project -> projected(project, column);

@@ -1,6 +1,7 @@
 package io.minitable.sql.emit;
 
 import io.minitable.sql.function.Literals;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -16,8 +17,12 @@ public final class DuckDbSql {
     /** A query whose columns are the relation's, in order. One with no columns gets a single NULL column. */
     public static String query(Relation relation) {
         Variables variables = Variables.forEmitter();
+        Relation ordered = new KeepElementOrder(variables).apply(relation);
+        Relation drawn = Trees.containsScalar(ordered, PlanFunction.DRAW::is)
+                ? Trees.rewrite(ordered, operator -> DrawForEachRow.rewrite(operator, variables))
+                : ordered;
         Relation exact = Trees.rewrite(
-                relation, operator -> KeepOuterValues.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
+                drawn, operator -> KeepOuterValues.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
         // A guard makes a subquery correlated, so the totals are split last.
         Relation guarded = Trees.rewrite(exact, operator -> GuardSubqueries.rewrite(operator, variables));
         return new ScalarPrinter(DuckDbSql::name).relations().print(Trees.rewrite(guarded, SplitGrandTotals::rewrite));

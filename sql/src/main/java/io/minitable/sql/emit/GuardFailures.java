@@ -41,6 +41,8 @@ final class GuardFailures {
         if (!call.name().equals("and") && !call.name().equals("or")) {
             return call.arguments();
         }
+        boolean decisive = call.name().equals("or");
+        Scalar decided = new Constant(decisive, SqlType.BOOLEAN);
         List<Test> earlier = new ArrayList<>();
         List<Scalar> guarded = new ArrayList<>();
         for (Scalar operand : call.arguments()) {
@@ -53,23 +55,30 @@ final class GuardFailures {
                                 .filter(GuardFailures::cannotFail)
                                 .map(test -> new Test(test, Set.of()))
                                 .toList(),
-                        call.name().equals("or")));
+                        decisive,
+                        decided));
             } else if (atRisk.isEmpty()) {
                 guarded.add(operand);
                 if (Trees.isMovable(operand)) {
                     earlier.add(new Test(operand, Trees.variables(operand)));
                 }
             } else if (mayBeJoinKey(operand)) {
-                guarded.add(operand);
+                guarded.add(operand.map(side ->
+                        unlessDecided(side, testsOf(side, earlier), decisive, new Constant(null, side.type()))));
             } else {
-                List<Test> tests = earlier.stream()
-                        .filter(test -> atRisk.containsAll(test.variables))
-                        .limit(MAX_TESTS)
-                        .toList();
-                guarded.add(unlessDecided(operand, tests, call.name().equals("or")));
+                guarded.add(unlessDecided(operand, testsOf(operand, earlier), decisive, decided));
             }
         }
         return guarded;
+    }
+
+    private static List<Test> testsOf(Scalar operand, List<Test> earlier) {
+        Set<Variable> atRisk = new HashSet<>();
+        collectAtRisk(operand, atRisk);
+        return earlier.stream()
+                .filter(test -> !atRisk.isEmpty() && atRisk.containsAll(test.variables))
+                .limit(MAX_TESTS)
+                .toList();
     }
 
     private static boolean cannotFail(Scalar test) {
@@ -85,11 +94,17 @@ final class GuardFailures {
                         && cast.value().type().is(PgType.TEXT)
                         && Numbers.isNumber(cast.type()))) {
             variables.addAll(Trees.variables(scalar.children().getLast()));
+        } else if (scalar instanceof Scalar.Subquery subquery) {
+            Set<Variable> inside = new HashSet<>();
+            Trees.operators(subquery.relation())
+                    .forEach(operator -> operator.scalars().forEach(each -> collectAtRisk(each, inside)));
+            inside.retainAll(Trees.outerVariables(subquery.relation()));
+            variables.addAll(inside);
         }
         scalar.children().forEach(child -> collectAtRisk(child, variables));
     }
 
-    /** Inside a {@code CASE}, it could not drive a hash join. */
+    /** Inside a {@code CASE}, it could not drive a hash join, so its sides are guarded instead. */
     private static boolean mayBeJoinKey(Scalar condition) {
         return condition instanceof Call call
                 && call.name().equals("=")
@@ -97,12 +112,12 @@ final class GuardFailures {
                         .noneMatch(side -> Trees.variables(side).isEmpty());
     }
 
-    private static Scalar unlessDecided(Scalar operand, List<Test> tests, boolean decisive) {
+    private static Scalar unlessDecided(Scalar operand, List<Test> tests, boolean decisive, Scalar decided) {
         List<Scalar> parts = new ArrayList<>();
         for (Test test : tests) {
             parts.add(Scalars.call("is " + decisive, test.condition));
-            parts.add(new Constant(decisive, SqlType.BOOLEAN));
+            parts.add(decided);
         }
-        return parts.isEmpty() ? operand : new Call("case", Trees.append(parts, operand), SqlType.BOOLEAN);
+        return parts.isEmpty() ? operand : new Call("case", Trees.append(parts, operand), operand.type());
     }
 }

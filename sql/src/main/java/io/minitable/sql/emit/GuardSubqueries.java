@@ -130,7 +130,7 @@ final class GuardSubqueries {
         return added.getLast().variable();
     }
 
-    private static Scalar nullUnless(Scalar condition, Scalar value) {
+    static Scalar nullUnless(Scalar condition, Scalar value) {
         return condition.equals(Constant.TRUE)
                 ? value
                 : new Call("case", List.of(condition, value, new Constant(null, value.type())), value.type());
@@ -152,7 +152,7 @@ final class GuardSubqueries {
     }
 
     /** The filter goes under a sort, whose order it would not keep. */
-    private static Relation filtered(Relation relation, Scalar condition) {
+    static Relation filtered(Relation relation, Scalar condition) {
         return switch (relation) {
             case Project _, Sort _, Limit _ -> relation.map(input -> filtered(input, condition), scalar -> scalar);
             case Filter filter when filter.condition().equals(condition) -> filter;

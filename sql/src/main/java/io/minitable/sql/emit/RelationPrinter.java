@@ -2,7 +2,9 @@ package io.minitable.sql.emit;
 
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Literals;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /** Prints relations. Operators share a {@code SELECT} where its clauses run in their order, and nest where not. */
@@ -64,9 +67,19 @@ final class RelationPrinter {
     }
 
     String print(Relation relation) {
+        if (relation instanceof Relation.With with) {
+            return Trees.reads(with.body(), with.name())
+                    ? "WITH " + with.name() + " AS MATERIALIZED (" + print(with.definition()) + ") " + body(with.body())
+                    : print(with.body());
+        }
         Select select = select(relation);
         boolean exact = relation instanceof Project || relation instanceof Aggregation;
         return (exact ? select : project(select, Binding.passThrough(relation.columns()))).toString();
+    }
+
+    /** One {@code WITH} cannot follow another. */
+    private String body(Relation body) {
+        return body instanceof Relation.With ? "SELECT * FROM (" + print(body) + ")" : print(body);
     }
 
     private Select select(Relation relation) {
@@ -99,6 +112,7 @@ final class RelationPrinter {
                 yield new Select("*", input.from, input.where, "", scalars.orderBy(sort.keys()), "");
             }
             case Limit limit -> limit(limit);
+            case Relation.With with -> named("(" + print(with) + ")", with.columns());
         };
     }
 
@@ -113,7 +127,7 @@ final class RelationPrinter {
         return "(" + print(left) + ") " + operator + (all ? " ALL (" : " (") + print(right) + ")";
     }
 
-    /** A series of constant integers is streamed, so it needs no memory and has no limit. */
+    /** A series of constant integers is streamed, so it needs no memory and has no limit. So is a long one of numerics. */
     private Select unnest(Unnest unnest) {
         if (unnest.input().equals(Values.ONE_ROW)
                 && unnest.arrays().size() == 1
@@ -126,6 +140,16 @@ final class RelationPrinter {
             return named(
                     "(SELECT " + Literals.cast("n", call.type()) + " FROM generate_series("
                             + scalars.list(call.arguments()) + ") AS series(n))",
+                    unnest.columns());
+        }
+        Scalar set = unnest.scalars().getFirst();
+        OptionalLong steps = ArrayFunctions.stepsOfLongSeries(set);
+        if (unnest.input().equals(Values.ONE_ROW) && unnest.arrays().size() == 1 && steps.isPresent()) {
+            String value = scalars.print(set.children().getFirst()) + " + n * "
+                    + scalars.print(set.children().getLast());
+            return named(
+                    "(SELECT " + Literals.cast(value, set.type()) + " FROM generate_series(0, " + steps.getAsLong()
+                            + ") AS series(n))",
                     unnest.columns());
         }
         return select(unnest.input())

@@ -1,9 +1,12 @@
 package io.minitable.sql.emit;
 
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Variables;
 import java.util.List;
 
 /** Gives an operator more columns to read, which those above it do not see. */
@@ -23,5 +26,10 @@ final class Widening {
         return widened.columns().equals(original.columns())
                 ? widened
                 : new Project(widened, Binding.passThrough(original.columns()));
+    }
+
+    /** Numbers the rows as they come. */
+    static Binding rowNumber(Variables variables) {
+        return variables.bind("number", new Scalar.Window(Scalars.aggregate("row_number"), List.of(), List.of(), null));
     }
 }

@@ -55,6 +55,7 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
                         values,
                         Lineage.complete(
                                 values, values.rows().size() > 1 ? RowKey.UNKNOWN : RowKey.of(List.of(), false)));
+            case Relation.With _ -> throw new IllegalStateException("common tables are shared once they are estimated");
             case Relation.Raw raw -> Lineage.complete(raw, RowKey.UNKNOWN);
         };
     }

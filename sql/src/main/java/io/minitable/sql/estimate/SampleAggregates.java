@@ -55,7 +55,7 @@ public final class SampleAggregates {
         Scalar filter = aggregate.filter() == null ? Constant.TRUE : aggregate.filter();
         if (aggregate.name().equals(VALUES_SEEN)) {
             return new Scalar.Raw(
-                    "coalesce(len(list_filter(map_values(histogram({0}) FILTER (WHERE {1})), lambda n: n = {2})), 0)",
+                    "CAST(coalesce(list_aggr(map_values(histogram({0}) FILTER (WHERE {1})), 'histogram')[CAST({2} AS UBIGINT)], 0) AS BIGINT)",
                     List.of(
                             aggregate.arguments().getFirst(),
                             filter,

@@ -2,6 +2,7 @@ package io.minitable.sql.evaluate;
 
 import com.google.common.math.LongMath;
 import io.minitable.core.MinitableException;
+import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -213,6 +214,8 @@ public final class Evaluator {
     }
 
     private Supplier<Rows> unnest(Relation.Unnest unnest) {
+        LeftToEngine.unless(
+                ArrayFunctions.stepsOfLongSeries(unnest.scalars().getFirst()).isEmpty());
         Supplier<Rows> input = compile(unnest.input());
         Computation array = over(unnest.input()).compile(unnest.scalars().getFirst());
         return () -> {

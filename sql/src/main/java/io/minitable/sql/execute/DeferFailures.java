@@ -3,6 +3,7 @@ package io.minitable.sql.execute;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.rewrite.ShareCommonTables;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -40,16 +41,16 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
     /** The query with no subquery that is bound to fail. Throws the error of a read that it needs anyway. */
     Relation apply(Relation query) {
         Relation deferred =
-                Trees.replaceAll(query, part -> part instanceof Subquery subquery ? deferred(subquery) : part);
+                Trees.replaceAll(query, part -> part instanceof Subquery subquery ? deferred(subquery, query) : part);
         requireReads(deferred);
         return deferred;
     }
 
-    private Scalar deferred(Subquery subquery) {
+    private Scalar deferred(Subquery subquery, Relation query) {
         Relation rows = subquery.relation();
         try {
             requireReads(rows);
-            if (Trees.outerVariables(rows).isEmpty()) {
+            if (Trees.outerVariables(rows).isEmpty() && !ShareCommonTables.dependsOnWith(rows, query)) {
                 runner.accept(subquery.kind() == Scalar.SubqueryKind.ANY ? rows : alone(subquery));
             }
             return subquery;
@@ -70,10 +71,7 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
 
     private void requireReads(Relation query) {
         failedReads.forEach((name, failure) -> {
-            if (Trees.contains(
-                    query,
-                    operator ->
-                            operator instanceof Relation.Raw read && read.sql().equals(name))) {
+            if (Trees.reads(query, name)) {
                 throw failure;
             }
         });

@@ -12,6 +12,7 @@ import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.tree.Relation;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -120,7 +121,7 @@ final class Execution implements AutoCloseable {
         return evaluator
                 .flatMap(first -> evaluate(finalQuery, first))
                 .or(() -> overLoneRow(finalQuery))
-                .orElseGet(() -> inEngine(finalQuery));
+                .orElseGet(() -> inEngine(CheckFloatSums.beforeFirstRow(finalQuery)));
     }
 
     private Rows queryAsItIs(Relation query) {

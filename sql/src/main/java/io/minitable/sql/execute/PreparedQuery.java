@@ -16,8 +16,11 @@ import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.CheckFloatSums;
+import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.MergeProjections;
 import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.rewrite.SettleCommonTables;
+import io.minitable.sql.rewrite.ShareCommonTables;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
@@ -63,7 +66,9 @@ record PreparedQuery(
             Findings findings) {
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
         Relation relation = PushFiltersDown.apply(BoundExpressions.apply(
-                Trees.rewrite(query.relation(), PreparedQuery::emptyAtZeroPercent), query.variables(), rate));
+                Trees.rewrite(SettleCommonTables.apply(query.relation()), PreparedQuery::emptyAtZeroPercent),
+                query.variables(),
+                rate));
         Dimensions.Choice choice = dimensions.choose(
                 relation,
                 Origins.choose(relation, settings, catalog),
@@ -107,15 +112,32 @@ record PreparedQuery(
                 : operator;
     }
 
+    /**
+     * The query, in which common tables are computed once. A probe compares variants of its own part of the tree, and so needs
+     * its own copies. They are kept in a table that nothing reads.
+     */
+    private Relation withCommonTables() {
+        Relation query = digits.relation();
+        if (CommonUse.allIn(query).isEmpty()) {
+            return query;
+        }
+        Relation shared = new ShareCommonTables(
+                        scan -> Optional.ofNullable(origins.byScan().get(scan)))
+                .apply(Variant.WHOLE.apply(query));
+        return isExact() || Probe.allIn(query).isEmpty()
+                ? shared
+                : new Relation.With("probed", CommonUse.unmarked(query), shared);
+    }
+
     /** The plan at this watermark. */
     Plan plan(@Nullable Long watermark) {
-        return Plan.of(fill(digits.relation(), "minitable_watermark", watermark), variables, this::originOf);
+        return Plan.of(fill(withCommonTables(), "minitable_watermark", watermark), variables, this::originOf);
     }
 
     /** A plan that does more beside the rows by computing some sides first, if there is one. */
     Optional<JoinedPlan> joinedPlan(long watermark) {
         return BroadcastJoins.plan(
-                fill(digits.relation(), "minitable_watermark", watermark),
+                fill(withCommonTables(), "minitable_watermark", watermark),
                 variables,
                 this::originOf,
                 origins.dimensions());

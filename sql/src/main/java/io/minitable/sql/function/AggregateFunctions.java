@@ -25,7 +25,6 @@ final class AggregateFunctions {
                 "bool_and,bool_or(bool) bool",
                 "bit_and,bit_or,bit_xor(T) T T=int2|int4|int8",
                 SPREADS + "(T) numeric" + EXACT,
-                SPREADS + "(T) float8" + FLOATS,
                 "regr_count(float8, float8) int8",
                 "covar_pop,covar_samp,regr_avgx,regr_avgy,regr_sxx,regr_sxy,regr_syy,regr_r2(float8, float8) float8")) {
             fold(registry, FunctionKind.AGGREGATE, signature, AggregateFunctions::sameCall);
@@ -36,6 +35,12 @@ final class AggregateFunctions {
                 "corr,regr_slope,regr_intercept(float8, float8) float8",
                 AggregateFunctions::sameCall,
                 (_, whole) -> "nullif(" + whole + ", CAST('nan' AS DOUBLE))");
+        fold(
+                registry,
+                FunctionKind.AGGREGATE,
+                SPREADS + "(T) float8" + FLOATS,
+                AggregateFunctions::ofFinite,
+                AggregateFunctions::unlessInfinite);
         // Listed so that they are known as aggregates; the binder turns them into string_agg.
         fold(
                 registry,
@@ -65,6 +70,22 @@ final class AggregateFunctions {
             fold(registry, FunctionKind.WINDOW, signature, AggregateFunctions::sameCall);
         }
         fold(registry, FunctionKind.WINDOW, "nth_value(element, int4) $0", AggregateFunctions::nthValue);
+    }
+
+    /** Given an infinity, DuckDB's variances fail, or are 0 if it is alone. */
+    private static String ofFinite(Invocation call) {
+        return call.name() + "(" + finite(call);
+    }
+
+    private static String finite(Invocation call) {
+        return call.fill("CASE WHEN NOT isfinite({0}) THEN 0 ELSE {0} END");
+    }
+
+    private static String unlessInfinite(Invocation call, String whole) {
+        String clauses =
+                whole.substring(whole.indexOf(finite(call)) + finite(call).length());
+        return "(" + whole + " + CASE WHEN bool_and(isfinite(" + call.sql().getFirst() + ")" + clauses
+                + " THEN 0 ELSE CAST('nan' AS DOUBLE) END)";
     }
 
     private static String nthValue(Invocation call) {

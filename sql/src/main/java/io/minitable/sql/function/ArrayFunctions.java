@@ -7,9 +7,12 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -218,6 +221,24 @@ public final class ArrayFunctions {
                 + " WHEN \"/\"(" + span + ", " + step + ") > " + limit + " THEN "
                 + Template.error("54000", "generate_series would make more than " + limit + " rows")
                 + " ELSE " + list + " END");
+    }
+
+    /** The steps of a series of constant numerics, if it is too long to be built as a list, and yet within the limit. */
+    public static OptionalLong stepsOfLongSeries(Scalar set) {
+        if (set instanceof Scalar.Call call
+                && call.name().equals("generate_series")
+                && call.type().isFixedNumeric()
+                && call.arguments().get(0) instanceof Constant(BigDecimal start, var _)
+                && call.arguments().get(1) instanceof Constant(BigDecimal stop, var _)
+                && call.arguments().get(2) instanceof Constant(BigDecimal step, var _)
+                && step.signum() != 0) {
+            double steps =
+                    stop.subtract(start).divide(step, 0, RoundingMode.FLOOR).doubleValue();
+            return steps > MAX_SERIES_ROWS_FOR_EACH_ROW && steps <= MAX_SERIES_ROWS
+                    ? OptionalLong.of((long) steps)
+                    : OptionalLong.empty();
+        }
+        return OptionalLong.empty();
     }
 
     /** The stop gives the series whole digits, but none after the point. */

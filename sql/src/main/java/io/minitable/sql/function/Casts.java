@@ -43,8 +43,9 @@ public final class Casts {
             if (Stream.of(from, to).anyMatch(type -> type.is(PgType.TIMESTAMPTZ_ARRAY))) {
                 throw unsupported(from, to);
             }
+            String item = NumericArrays.leavesDoubles(from, to) ? NumericArrays.certain("item", to) : "item";
             return "list_transform({0}, lambda item: "
-                    + sql("item", from.element(), to.element()).replace("{", "{{") + ")";
+                    + sql(item, from.element(), to.element()).replace("{", "{{") + ")";
         } else if (from.is(PgType.TIME) && to.is(PgType.INTERVAL)) {
             return "to_microseconds(epoch_us({0}))";
         } else if (from.is(PgType.INTERVAL)) {
@@ -145,14 +146,14 @@ public final class Casts {
                         + "?\\s*') THEN "
                         + Literals.cast(
                                 "CAST(regexp_extract({0}, " + Template.text(ISO_TIMESTAMP) + ") AS TIMESTAMP)", to)
-                        + " ELSE " + invalid("22007", to) + " END";
-            case TIME -> checked("\\s*\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?\\s*", "22007", to);
+                        + " ELSE " + inAnyLayout(to, "'Z'") + " END";
+            case TIME -> castOr("\\s*\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?\\s*", to, inAnyLayout(to, "'Z'"));
             case INTERVAL ->
-                checked(
+                castOr(
                         "(?i)\\s*(-?\\d+ ?(years?|months?|mons?|weeks?|days?|hours?|minutes?|mins?|seconds?|secs?|milliseconds?|ms)\\s*)+"
                                 + "|\\d+:\\d\\d:\\d\\d(\\.\\d{1,6})?|-?\\d+\\.\\d{1,6} ?seconds?",
-                        "22007",
-                        to);
+                        to,
+                        inAnyLayout(to, "'Z'"));
             case UUID -> checked(UUID_DIGITS + "|\\{" + UUID_DIGITS + "\\}", "22P02", to);
             case BYTEA ->
                 "CASE WHEN starts_with({0}, '\\x') AND length({0}) % 2 = 0 THEN unhex(substr({0}, 3))"
@@ -180,9 +181,19 @@ public final class Casts {
                 + ", {0})";
     }
 
+    /** A template that reads a time as its literals are read, which is slow. The zone is SQL. */
+    static String inAnyLayout(SqlType to, String zone) {
+        String read = JavaFunction.READ_TIME.sql(Template.text(to.kind().catalogName()), "{0}", zone);
+        return Literals.cast(to.is(PgType.INTERVAL) ? read : "make_timestamp(CAST(" + read + " AS BIGINT))", to);
+    }
+
     private static String checked(String form, String code, SqlType to) {
+        return castOr(form, to, invalid(code, to));
+    }
+
+    private static String castOr(String form, SqlType to, String otherwise) {
         return "CASE WHEN regexp_full_match({0}, " + Template.text(form) + ") THEN " + Literals.cast("{0}", to)
-                + " ELSE " + invalid(code, to) + " END";
+                + " ELSE " + otherwise + " END";
     }
 
     /** NULL text makes a NULL message, and DuckDB's {@code error} then gives NULL. */

@@ -31,7 +31,7 @@ public final class JsonFunctions {
         registry.define(
                 "json number or time(text) text",
                 "CASE WHEN regexp_matches({0}, '[:IN]') THEN '\"' || regexp_replace(regexp_replace({0}, ' ', 'T'),"
-                        + " '(:.*[-+]\\d\\d)$', '\\1:00') || '\"' ELSE {0} END");
+                        + " '(:.*[-+]\\d\\d)( BC)?$', '\\1:00\\2') || '\"' ELSE {0} END");
         registry.alias("row_to_json(json) json", "to_json");
         registry.alias("array_to_json(array) json", "to_json");
         maker(registry, "to_J(any) J", (typing, arguments) -> toJson(typing, arguments.getFirst()));

@@ -75,6 +75,14 @@ final class LogicFunctions {
 
     private static String in(Invocation call) {
         List<String> operands = comparable(call);
+        if (Scalars.isVolatile(call.argument(0))) {
+            // DuckDB would compute it again for each candidate.
+            return Template.fill(
+                    IntStream.range(1, operands.size())
+                            .mapToObj(index -> "{" + index + "}")
+                            .collect(joining(", ", "invoke(lambda tested: tested IN (", "), {0})")),
+                    operands);
+        }
         return "(" + operands.getFirst() + " IN (" + String.join(", ", operands.subList(1, operands.size())) + "))";
     }
 

@@ -1,5 +1,7 @@
 package io.minitable.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Preconditions;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -67,6 +69,12 @@ public enum PlanFunction {
     /** For a number and a constant: {@code ValueCounts.code((double) number) >> constant}. */
     VALUE_BUCKET(call -> "(" + Template.fill(PlanFunction.DOUBLE_CODE, call.fill("CAST({0} AS DOUBLE)")) + " >> "
             + call.sql().getLast() + ")"),
+    /** The first argument, a volatile call. The second is its number in the statement, so that no two calls are equal. */
+    DRAW("invoke(lambda drawn, number: drawn, {0}, {1})"),
+    /** Of a fixed numeric without its point: what is left by a divisor, given as text, and then by a modulus. */
+    LIMB("CAST(replace(CAST({0} AS VARCHAR), '.', '') AS HUGEINT) // CAST({1} AS HUGEINT) % {2}"),
+    /** True. It marks a use of a common table. */
+    COMMON_USE("true"),
     /** The array in a stored cell, which servers hold as text. */
     ARRAY_OF_CELL(ArrayFunctions::ofCell),
     /** A text that is equal and sorts as a {@code jsonb} does. */
@@ -120,6 +128,11 @@ public enum PlanFunction {
         for (PlanFunction function : values()) {
             registry.define(function.callName + "(any...) $0", function.sql);
         }
+    }
+
+    /** For a function that is a plain template. */
+    String sql(String... arguments) {
+        return Template.fill(requireNonNull(template), arguments);
     }
 
     public Call call(SqlType type, Scalar... arguments) {

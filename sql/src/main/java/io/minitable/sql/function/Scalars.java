@@ -109,7 +109,7 @@ public final class Scalars {
     }
 
     /** An expression that uses a value several times, and yet computes it once if it is volatile. */
-    static Scalar using(Scalar value, UnaryOperator<Scalar> expression) {
+    public static Scalar using(Scalar value, UnaryOperator<Scalar> expression) {
         if (!isVolatile(value)) {
             return expression.apply(value);
         }

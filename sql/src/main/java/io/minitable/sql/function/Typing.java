@@ -48,6 +48,9 @@ public final class Typing {
             return sessionClock();
         }
 
+        /** Is told the value that a quoted literal was given. */
+        default void noteLiteral(String text, Constant value) {}
+
         /** Notes the type that a parameter was found to have. */
         void infer(int parameter, PgType kind);
 
@@ -239,6 +242,9 @@ public final class Typing {
                         keepDigits,
                         from == PgType.UNKNOWN ? session.literalClock() : session.sessionClock())
                 : Optional.empty();
+        if (from == PgType.UNKNOWN && value instanceof Constant(String text, SqlType _)) {
+            folded.ifPresent(read -> session.noteLiteral(text, read));
+        }
         return folded.isPresent() ? folded.get() : computed(value, type);
     }
 
@@ -254,7 +260,9 @@ public final class Typing {
     }
 
     private Scalar computed(Scalar value, SqlType type) {
-        if (value.type().is(PgType.TIMESTAMPTZ)) {
+        if (NumericArrays.leavesDoubles(value.type(), type)) {
+            return NumericArrays.exactly(this, value, type);
+        } else if (value.type().is(PgType.TIMESTAMPTZ)) {
             return convert(
                     Coercions.isString(type.kind())
                             ? Scalars.using(value, this::instantText)
@@ -272,6 +280,9 @@ public final class Typing {
     }
 
     private Scalar instantText(Scalar instant) {
-        return call("||", convert(Zones.toLocal(instant, zone()), SqlType.TEXT), Zones.offsetText(instant, zone()));
+        return call(
+                "with offset",
+                convert(Zones.toLocal(instant, zone()), SqlType.TEXT),
+                Zones.offsetText(instant, zone()));
     }
 }

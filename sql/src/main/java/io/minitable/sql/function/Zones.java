@@ -26,6 +26,9 @@ final class Zones {
                 "offset text(int8) text",
                 "(printf('%s%02d', CASE WHEN {0} < 0 THEN '-' ELSE '+' END, abs({0}) // 3600)"
                         + " || regexp_replace(printf(':%02d:%02d', abs({0}) // 60 % 60, abs({0}) % 60), '(:00)+$', ''))");
+        registry.define(
+                "with offset(text, text) text",
+                "CASE WHEN ends_with({0}, ' BC') THEN left({0}, -3) || {1} || ' BC' ELSE {0} || {1} END");
         // The engine knows no abbreviations or offsets, so a computed zone must name a region.
         registry.define(
                 "region name(text) text",
@@ -34,6 +37,10 @@ final class Zones {
         registry.define(
                 "has offset(text) bool",
                 "regexp_full_match({0}, " + Template.text(Casts.ISO_TIMESTAMP + Casts.ISO_OFFSET + "\\s*") + ")");
+        registry.define(
+                "is local time(text) bool",
+                "regexp_full_match({0}, " + Template.text(Casts.ISO_TIMESTAMP + "\\s*") + ")");
+        registry.define("read instant(text, text) timestamptz", Casts.inAnyLayout(SqlType.TIMESTAMPTZ, "{1}"));
         registry.define(
                 "parse instant(text) timestamptz",
                 "timezone('UTC', CAST(regexp_replace({0}, '\\s+$', '') AS TIMESTAMPTZ))");
@@ -115,7 +122,9 @@ final class Zones {
                 "case",
                 Scalars.call("has offset", text),
                 Scalars.call("parse instant", text),
-                toInstant(new Scalar.Cast(text, SqlType.TIMESTAMP), zone));
+                Scalars.call("is local time", text),
+                toInstant(new Scalar.Cast(text, SqlType.TIMESTAMP), zone),
+                Scalars.call("read instant", text, Constant.text(Regions.nameOf(zone))));
     }
 
     /** A bare offset is read as POSIX does, so {@code '+03'} lies west of Greenwich. */

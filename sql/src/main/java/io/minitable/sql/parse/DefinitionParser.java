@@ -36,6 +36,8 @@ import java.util.Locale;
 
 /** Parses the statements that define tables, views and roles, after their first word. */
 final class DefinitionParser {
+    private static final String NO_DEFAULT = "NULL";
+
     private final Tokens tokens;
     private final ControlParser controls;
     private final QueryParser queries;
@@ -100,13 +102,25 @@ final class DefinitionParser {
             throw Errors.unsupported(
                     "ALTER VIEW other than RENAME TO", "Use CREATE OR REPLACE VIEW, or drop it and create it again.");
         } else if (!tokens.accept("rename")) {
-            return new AlterTable(table, ifExists, tokens.list(this::alteration));
+            return new AlterTable(table, ifExists, inPostgresOrder(tokens.list(this::alteration)));
         }
         tokens.refuse("ALTER TABLE RENAME", "constraint");
         tokens.accept("column");
         String column = tokens.identifier();
         tokens.expect("to");
         return new AlterTable(table, ifExists, List.of(new RenameColumn(column, tokens.identifier())));
+    }
+
+    /** PostgreSQL drops defaults before it sets any, in whatever order they are written. */
+    private static List<Alteration> inPostgresOrder(List<Alteration> written) {
+        return written.stream()
+                .filter(each -> !(each instanceof SetDefault drop
+                        && drop.sql().equals(NO_DEFAULT)
+                        && written.stream()
+                                .anyMatch(other -> other instanceof SetDefault set
+                                        && set.column().equals(drop.column())
+                                        && !set.equals(drop))))
+                .toList();
     }
 
     private Alteration alteration() {
@@ -137,7 +151,7 @@ final class DefinitionParser {
         if (tokens.accept("set", "default")) {
             return new SetDefault(column, tokens.textOf(queries.expressions()::expression));
         } else if (tokens.accept("drop", "default")) {
-            return new SetDefault(column, "NULL");
+            return new SetDefault(column, NO_DEFAULT);
         } else if (tokens.accept("drop", "not", "null")) {
             return new DropNotNull(column);
         }

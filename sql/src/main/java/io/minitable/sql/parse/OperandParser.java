@@ -46,7 +46,7 @@ final class OperandParser {
         Expression value = primary();
         while (true) {
             if (tokens.accept("::")) {
-                value = new Cast(value, TypeParser.parse(tokens));
+                value = qualified(value, TypeParser.parse(tokens));
             } else if (tokens.accept("[")) {
                 value = subscript(value);
             } else if (tokens.accept(".")) {
@@ -135,16 +135,25 @@ final class OperandParser {
     }
 
     private Expression typedLiteral(TypeName type) {
-        String text = tokens.expect(Kind.STRING);
-        if (type.name().equals("interval") && tokens.atAny("year", "month", "day", "hour", "minute", "second")) {
-            String unit = tokens.next().text();
-            if (tokens.at("to") || !text.matches(unit.equals("second") ? " *[-+]?[0-9.]+ *" : " *[-+]?[0-9]+ *")) {
-                throw Errors.unsupported(
-                        "this interval qualifier", "Put the units in the string: interval '1 day 2 hours'.");
-            }
-            text += " " + unit;
+        return qualified(
+                Literal.string(tokens.expect(Kind.STRING)),
+                type.name().equals("bpchar") ? TypeName.of("bpchar") : type);
+    }
+
+    /** A cast, with the unit that may follow the word {@code interval}. */
+    private Expression qualified(Expression value, TypeName type) {
+        if (!type.name().equals("interval") || !tokens.atAny("year", "month", "day", "hour", "minute", "second")) {
+            return new Cast(value, type);
         }
-        return new Cast(Literal.string(text), type.name().equals("bpchar") ? TypeName.of("bpchar") : type);
+        String unit = tokens.next().text();
+        if (tokens.atAny("to", "(")
+                || !(value instanceof Literal(LiteralKind kind, String text)
+                        && kind == LiteralKind.STRING
+                        && text.matches(unit.equals("second") ? " *[-+]?[0-9.]+ *" : " *[-+]?[0-9]+ *"))) {
+            throw Errors.unsupported(
+                    "this interval qualifier", "Put the units in the string: interval '1 day 2 hours'.");
+        }
+        return new Cast(Literal.string(text + " " + unit), type);
     }
 
     private Expression named() {
@@ -160,7 +169,7 @@ final class OperandParser {
     private Expression cast() {
         Expression value = expressions.expression();
         tokens.expect("as");
-        return new Cast(value, TypeParser.parse(tokens));
+        return qualified(value, TypeParser.parse(tokens));
     }
 
     private Expression array() {

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The entry to the parser. Text that is not SQL fails with 42601, and SQL that Minitable lacks with 0A000. */
 public final class Parser {
@@ -89,6 +90,24 @@ public final class Parser {
 
     public static TypeName parseType(String text) {
         return fragment(text, parser -> TypeParser.parse(parser.tokens));
+    }
+
+    /** The text, with the value of each of its quoted strings replaced. */
+    public static String replaceStrings(String text, UnaryOperator<String> replacer) {
+        var replaced = new StringBuilder();
+        var lexer = new Lexer(text);
+        int copied = 0;
+        for (Token token = lexer.next(); token.kind() != Token.Kind.END; token = lexer.next()) {
+            String value = token.kind() == Token.Kind.STRING ? replacer.apply(token.text()) : token.text();
+            if (!value.equals(token.text())) {
+                replaced.append(text, copied, token.start())
+                        .append('\'')
+                        .append(value.replace("'", "''"))
+                        .append('\'');
+                copied = token.end();
+            }
+        }
+        return replaced.append(text, copied, text.length()).toString();
     }
 
     /** A position in this text would point at the wrong place in the client's statement. */

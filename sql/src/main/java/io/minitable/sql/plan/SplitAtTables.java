@@ -75,14 +75,20 @@ record SplitAtTables(Reads reads) {
                 below.addAll(Trees.outerVariables(input));
             }
         }
+        if (relation instanceof Relation.With with) {
+            below.addAll(with.definition().columns());
+        }
         return Trees.mapSubqueries(relation, this::apply).map(input -> split(input, below), scalar -> scalar);
     }
 
     /** Drops unused projections, and separates the conditions that can run beside the rows from the others. */
     private Relation narrowed(Relation relation, Set<Variable> needed) {
         if (relation instanceof Project project) {
+            // A use of an outer row, even an idle one, is what has random() drawn again for each of them.
+            boolean isDrawn = Trees.containsScalar(project, Scalars::isVolatile);
             List<Binding> kept = project.bindings().stream()
-                    .filter(binding -> needed.contains(binding.variable()))
+                    .filter(binding -> needed.contains(binding.variable())
+                            || (isDrawn && !project.input().columns().containsAll(Trees.variables(binding.value()))))
                     .toList();
             return new Project(
                     project.input(), kept.isEmpty() ? List.of(reads.variables().bind("row", Constant.TRUE)) : kept);

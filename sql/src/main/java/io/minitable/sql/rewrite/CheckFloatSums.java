@@ -44,6 +44,35 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow) {
         });
     }
 
+    /** The final query, made to compute all its rows before it gives one, since it can be run again only until then. */
+    public static Relation beforeFirstRow(Relation query) {
+        if (!Trees.containsScalar(query, Numbers::isFiniteTest) || isSorted(query)) {
+            return query;
+        }
+        // The engine streams a table that is read only once.
+        var rows = new Relation.Raw("checked", query.columns());
+        var count = new Binding(new Variable(Integer.MAX_VALUE, "count", SqlType.BIGINT), Aggregates.countRows(null));
+        Scalar all = new Scalar.Subquery(
+                Scalar.SubqueryKind.SCALAR,
+                List.of(),
+                "",
+                new Aggregation(rows, List.of(), List.of(), List.of(count)),
+                SqlType.BIGINT);
+        return new Relation.With(
+                rows.sql(),
+                query,
+                new Relation.Filter(rows, Scalars.call(">", all, new Scalar.Constant(0L, SqlType.BIGINT))));
+    }
+
+    private static boolean isSorted(Relation rows) {
+        return switch (rows) {
+            case Relation.Sort _ -> true;
+            case Project _, Relation.Limit _, Relation.Filter _, Relation.With _ ->
+                isSorted(rows.inputs().getLast());
+            default -> false;
+        };
+    }
+
     private Relation checked(Relation operator, List<Binding> folds, Function<List<Binding>, Relation> rebuild) {
         List<Binding> computed = new ArrayList<>();
         Map<Variable, Scalar> checks = new HashMap<>();

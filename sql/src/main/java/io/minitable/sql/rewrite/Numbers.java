@@ -90,7 +90,11 @@ public final class Numbers {
         return new Scalar.Raw(FINITE, List.of(total), total.type());
     }
 
-    /** Likewise, unless there are infinities among the values. */
+    static boolean isFiniteTest(Scalar scalar) {
+        return scalar instanceof Scalar.Raw raw && raw.template().equals(FINITE);
+    }
+
+    /** As {@link #finite}, unless there are infinities among the values. */
     public static Scalar finiteUnless(Scalar total, Scalar infinities) {
         return new Scalar.Raw(
                 "CASE WHEN {1} > 0 THEN {0} ELSE " + FINITE + " END", List.of(total, infinities), total.type());

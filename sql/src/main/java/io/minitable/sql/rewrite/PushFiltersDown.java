@@ -43,7 +43,7 @@ public final class PushFiltersDown {
     private static Relation push(Relation original, List<Scalar> conditions) {
         Relation relation = Trees.mapSubqueries(original, PushFiltersDown::apply);
         return switch (relation) {
-            case Filter filter -> intoFilter(filter, conditions);
+            case Filter filter when CommonUse.at(filter).isEmpty() -> intoFilter(filter, conditions);
             case Project project -> through(project, Trees.definitions(project.bindings()), conditions);
             case Aggregation groups
             when groups.groupingSets().isEmpty() && !groups.keys().isEmpty() ->

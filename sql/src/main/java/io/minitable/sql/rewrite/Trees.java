@@ -117,6 +117,23 @@ public final class Trees {
                         relation, part -> part instanceof Subquery subquery && contains(subquery.relation(), test));
     }
 
+    /** Whether the relation uses the read, or the common table, of this name. */
+    public static boolean reads(Relation relation, String name) {
+        return contains(
+                relation,
+                operator -> operator instanceof Relation.Raw leaf && leaf.sql().equals(name));
+    }
+
+    /** Every operator, from the leaves up. */
+    public static List<Relation> operators(Relation relation) {
+        List<Relation> operators = new ArrayList<>();
+        Relation _ = rewrite(relation, operator -> {
+            operators.add(operator);
+            return operator;
+        });
+        return operators;
+    }
+
     /** Whether any part of any expression passes the test. */
     public static boolean containsScalar(Relation relation, Predicate<Scalar> test) {
         return contains(relation, operator -> hasScalar(operator, test));

@@ -168,6 +168,19 @@ public sealed interface Relation {
         }
     }
 
+    /** Computes the definition once. In the body, each {@link Raw} of {@code name} reads its rows. */
+    record With(String name, Relation definition, Relation body) implements Relation {
+        @Override
+        public List<Variable> columns() {
+            return body.columns();
+        }
+
+        @Override
+        public With map(UnaryOperator<Relation> inputs, UnaryOperator<Scalar> scalars) {
+            return new With(name, inputs.apply(definition), inputs.apply(body));
+        }
+    }
+
     record Sort(Relation input, List<SortKey> keys) implements Relation {
         @Override
         public List<Variable> columns() {

@@ -131,6 +131,15 @@ public sealed interface Scalar {
                     type);
         }
 
+        /** Whether its result shows the order of its rows, and it names none. */
+        public boolean takesRowsAsTheyCome() {
+            return order.isEmpty() && name.matches("array_agg|string_agg");
+        }
+
+        public Aggregate orderedBy(List<SortKey> keys) {
+            return new Aggregate(name, arguments, distinct, filter, keys, side, type);
+        }
+
         public Aggregate withSide(Side replacement) {
             return new Aggregate(name, arguments, distinct, filter, order, replacement, type);
         }

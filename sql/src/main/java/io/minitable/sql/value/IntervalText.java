@@ -15,8 +15,8 @@ final class IntervalText {
     private static final int MAX_LENGTH = 256;
     private static final String NUMBER = "[+-]?(?:[0-9]+\\.?[0-9]*|\\.[0-9]+)";
     private static final Pattern PART =
-            Pattern.compile("\\G[ ,]*(?:(?<sign>[+-]?)(?:(?<hours>[0-9]+):(?<minutes>[0-5]?[0-9])"
-                    + "(?::(?<seconds>[0-5]?[0-9](?:\\.[0-9]+)?))?|(?<years>[0-9]+)-(?<months>1[01]|0?[0-9])\\b)"
+            Pattern.compile("\\G[ ,]*(?:(?<sign>[+-]?)(?:(?<clock>[0-9]+:[0-5]?[0-9](?::[0-5]?[0-9])?(?:\\.[0-9]*)?)"
+                    + "|(?<years>[0-9]+)-(?<months>1[01]|0?[0-9])\\b)"
                     + "|(?<amount>"
                     + NUMBER
                     + ") *(?<unit>[a-z]*))");
@@ -71,12 +71,11 @@ final class IntervalText {
         int end = 0;
         while (part.find()) {
             end = part.end();
-            if (part.group("amount") == null) {
-                for (String unit : List.of("years", "months", "hours", "minutes", "seconds")) {
-                    if (part.group(unit) != null) {
-                        add(new BigDecimal(part.group("sign") + part.group(unit)), unit);
-                    }
-                }
+            if (part.group("clock") != null) {
+                addClock(part.group("sign"), part.group("clock"));
+            } else if (part.group("amount") == null) {
+                List.of("years", "months")
+                        .forEach(unit -> add(new BigDecimal(part.group("sign") + part.group(unit)), unit));
             } else if (!part.group("unit").isEmpty()) {
                 add(new BigDecimal(part.group("amount")), part.group("unit"));
             } else if (end == parts.length() || parts.indexOf(':', end) >= 0) {
@@ -87,6 +86,18 @@ final class IntervalText {
         }
         if (end == 0 || end < parts.length()) {
             throw BadInput.dateSyntax("interval", text);
+        }
+    }
+
+    /** Only seconds can have a fraction, so {@code 01:30.5} has no hours. */
+    private void addClock(String sign, String clock) {
+        String[] fields = clock.split(":", -1);
+        int skipped = fields.length == 2 && clock.contains(".") ? 1 : 0;
+        if (skipped == 1 && new BigDecimal(fields[0]).compareTo(BigDecimal.valueOf(60)) >= 0) {
+            throw BadInput.dateRange(text);
+        }
+        for (int i = 0; i < fields.length; i++) {
+            add(new BigDecimal(sign + fields[i]), List.of("h", "m", "s").get(skipped + i));
         }
     }
 

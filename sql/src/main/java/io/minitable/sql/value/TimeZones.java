@@ -19,8 +19,8 @@ public final class TimeZones {
             Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-9]{2}))?(?::([0-9]{2}))?");
 
     private static final Map<String, Integer> ABBREVIATION_MINUTES =
-            abbreviations("z 0 utc 0 gmt 0 ut 0 wet 0 west 60 bst 60 cet 60 cest 120 eet 120 eest 180 msk 180"
-                    + " jst 540 kst 540 hkt 480 sgt 480 aest 600 aedt 660 nzst 720 nzdt 780 est -300"
+            abbreviations("z 0 utc 0 gmt 0 ut 0 wet 0 west 60 bst 60 cet 60 cest 120 met 60 mest 120 eet 120 eest 180"
+                    + " jst 540 kst 540 hkt 480 aest 600 aedt 660 nzst 720 nzdt 780 est -300"
                     + " edt -240 cst -360 cdt -300 mst -420 mdt -360 pst -480 pdt -420 hst -600");
 
     private TimeZones() {}
@@ -45,7 +45,9 @@ public final class TimeZones {
             throw Regions.unknown(name);
         }
         Integer minutes = ABBREVIATION_MINUTES.get(lower);
-        if (minutes == null) {
+        if (lower.equals("sgt")) {
+            return Regions.named("Asia/Singapore");
+        } else if (minutes == null) {
             throw Regions.unknown(name);
         }
         return ZoneOffset.ofTotalSeconds(minutes * 60);
