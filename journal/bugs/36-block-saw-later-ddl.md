@@ -11,6 +11,8 @@ the table never held. A swap of two tables, or a replaced view, changed a count 
 gives `40001`, and so does a table that has lost or renamed a column. A table that has only gained columns is read with those
 that it had when the block first read it.
 
+A later tester found that a block whose table lost its sample went on from the source, as it was by then. That gives `40001` too.
+
 A sample that is behind, or a read with `minitable.read_at`, had the same fault with no block. So the catalog now holds the
 cluster's time at each table's and column's last rename. A query that uses such a name takes that time as its lowest watermark
 (`LastRename`).

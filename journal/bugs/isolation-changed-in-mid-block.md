@@ -1,6 +1,6 @@
 # A block's isolation level could change after its first query
 
-**Found by** an independent tester (a model), as a lead.
+**Found by** an independent tester (a model), as a lead, and shown by another.
 
 **How it showed.** `SET TRANSACTION ISOLATION LEVEL` succeeded after a block's first query, so a block that called itself
 `REPEATABLE READ` had read at two timestamps. Review found that `RESET ALL`, or a new default, changed the level of an open

@@ -24,6 +24,25 @@ class ProtocolCornersTest {
     }
 
     @Test
+    void aQueryStringDropsTheUnnamedStatement() throws Exception {
+        try (Wire wire = new Wire(TestCluster.shared())) {
+            wire.send(parse("SELECT 1"), SYNC).readThrough('Z');
+            assertThat(wire.value("SELECT 2")).isEqualTo("2");
+            assertThat(wire.send(BIND, EXECUTE, SYNC).readThrough('Z')).isEqualTo("26000 Z");
+        }
+    }
+
+    @Test
+    void rollingBackToASavepointClosesTheCursorsOpenedSince() throws Exception {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("BEGIN; DECLARE earlier CURSOR FOR SELECT 1; SAVEPOINT here; DECLARE later CURSOR FOR SELECT 2");
+            sql.run("ROLLBACK TO here");
+            assertThat(sql.rows("FETCH earlier")).isEqualTo("1");
+            sql.refuses("34000", "FETCH later");
+        }
+    }
+
+    @Test
     void fetchingNoRowsGivesTheCurrentOne() throws Exception {
         try (Sql sql = Sql.connect(0)) {
             sql.run("DECLARE pair CURSOR WITH HOLD FOR SELECT n FROM generate_series(1, 2) n ORDER BY n");

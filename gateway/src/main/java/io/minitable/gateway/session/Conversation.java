@@ -70,6 +70,7 @@ final class Conversation {
     }
 
     private void runAll(String sql) {
+        prepared.remove("");
         List<Statement> statements = PooledSettings.handOver(
                 sql, Parser.parse(sql), session.settings(), message -> output.warning(new SqlState("01000"), message));
         dispatcher.begin(StatementText.shown(sql, statements));

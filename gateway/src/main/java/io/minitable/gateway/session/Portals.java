@@ -18,10 +18,11 @@ final class Portals {
         HELD
     }
 
-    private record Entry(Portal portal, Life life, long countedBytes) {}
+    private record Entry(Portal portal, Life life, long countedBytes, long number) {}
 
     private final Map<String, Entry> byName = new HashMap<>();
     private final MemoryBudget memory;
+    private long opened;
 
     Portals(MemoryBudget memory) {
         this.memory = memory;
@@ -44,7 +45,7 @@ final class Portals {
         }
         long countedBytes = countedBytes(name, parameterBytes);
         memory.reserve(countedBytes, "portals");
-        byName.put(name, new Entry(portal, hold ? Life.HELD_IF_COMMITTED : Life.TRANSACTION, countedBytes));
+        byName.put(name, new Entry(portal, hold ? Life.HELD_IF_COMMITTED : Life.TRANSACTION, countedBytes, ++opened));
     }
 
     Optional<Portal> find(String name) {
@@ -72,8 +73,17 @@ final class Portals {
     void endTransaction(boolean committed) {
         if (!byName.isEmpty()) {
             closeIf(entry -> entry.life() == Life.TRANSACTION || (!committed && entry.life() != Life.HELD));
-            byName.replaceAll((name, entry) -> new Entry(entry.portal(), Life.HELD, entry.countedBytes()));
+            byName.replaceAll((name, entry) -> new Entry(entry.portal(), Life.HELD, entry.countedBytes(), entry.number()));
         }
+    }
+
+    /** How many the session has opened so far. */
+    long opened() {
+        return opened;
+    }
+
+    void closeAllAfter(long earlier) {
+        closeIf(entry -> entry.number() > earlier);
     }
 
     void closeAll() {

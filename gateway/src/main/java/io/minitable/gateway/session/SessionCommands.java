@@ -44,11 +44,11 @@ final class SessionCommands {
             case Statement.SetTransaction set -> Plan.command("SET", () -> setModes(set.modes(), set.session()));
             case Statement.Commit _ -> end(transaction.status() != Transaction.Status.FAILED);
             case Statement.Rollback _ -> end(false);
-            case Statement.Savepoint save -> Plan.command("SAVEPOINT", () -> transaction.save(save.name()));
+            case Statement.Savepoint save -> Plan.command("SAVEPOINT", () -> transaction.save(save.name(), portals.opened()));
             case Statement.ReleaseSavepoint release ->
                 Plan.command("RELEASE", () -> transaction.release(release.name()));
             case Statement.RollbackToSavepoint back ->
-                Plan.command("ROLLBACK", () -> transaction.rollBackTo(back.name()));
+                Plan.command("ROLLBACK", () -> portals.closeAllAfter(transaction.rollBackTo(back.name())));
             case Statement.Unlisten _ -> Plan.command("UNLISTEN", () -> {});
             default -> throw new IllegalArgumentException("not about settings or the transaction: " + statement);
         };

@@ -1,6 +1,7 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.Column;
+import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -30,8 +31,8 @@ final class BlockDefinitions {
     private @Nullable Checked latest;
 
     /** The names for one attempt at a statement, given what they mean in this catalog. */
-    Namespace check(Namespace names, Catalog catalog) {
-        latest = new Checked(names, catalog);
+    Namespace check(Namespace names, Catalog catalog, boolean readsSamples) {
+ latest = new Checked(names, catalog, readsSamples);
         return latest;
     }
 
@@ -67,10 +68,14 @@ final class BlockDefinitions {
                                 .equals(now.get(position).name()));
     }
 
+    private static List<Rate> rates(Catalog catalog, Table.Stored table) {
+        return catalog.table(table.id()).map(Catalog.Table::sampleRates).orElse(List.of());
+    }
+
     private static void requireSame(String relation, boolean isSame) {
         if (!isSame) {
             throw SqlState.SERIALIZATION_FAILURE.error(
-                    "the definition of \"" + relation + "\" has changed since this transaction's first read",
+                    "the definition or a sample of \"" + relation + "\" has changed since this transaction's first read",
                     "Start the transaction again.");
         }
     }
@@ -78,9 +83,11 @@ final class BlockDefinitions {
     private final class Checked implements Namespace {
         private final Namespace names;
         private final Catalog catalog;
+        private final boolean readsSamples;
         private final Map<Long, Table.Stored> named = new HashMap<>();
 
-        Checked(Namespace names, Catalog catalog) {
+        Checked(Namespace names, Catalog catalog, boolean readsSamples) {
+ this.readsSamples = readsSamples;
             this.names = names;
             this.catalog = catalog;
         }
@@ -89,8 +96,15 @@ final class BlockDefinitions {
         public Optional<Table> table(Name name) {
             return names.table(name)
                     .map(table -> table instanceof Table.Stored stored
-                            ? named.computeIfAbsent(stored.id(), _ -> asFirstRead(stored))
-                            : table);
+                            ? named.computeIfAbsent(stored.id(), _ -> check(stored)) : table);
+        }
+
+        /** A table that has lost its sample would be read from the source, which is ahead of the block's watermark. */
+        private Table.Stored check(Table.Stored table) {
+            if (readsSamples && first != null) {
+                requireSame(table.name(), rates(catalog, table).containsAll(rates(first, table)));
+            }
+            return asFirstRead(table);
         }
 
         @Override

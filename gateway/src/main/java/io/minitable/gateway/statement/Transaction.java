@@ -42,7 +42,7 @@ public final class Transaction {
         }
     }
 
-    private record Savepoint(String name, SessionSettings.Snapshot settings) {}
+    private record Savepoint(String name, SessionSettings.Snapshot settings, long portalsOpened) {}
 
     private final SessionSettings settings;
     private final List<Savepoint> savepoints = new ArrayList<>();
@@ -92,7 +92,7 @@ public final class Transaction {
             return current;
         }
         definitions = Objects.requireNonNullElseGet(definitions, BlockDefinitions::new);
-        return definitions.check(current, catalog);
+        return definitions.check(current, catalog, settings.reads().sample() != null);
     }
 
     /** Starts the query that was last given {@link #names}. After it a block's isolation level and definitions are fixed. */
@@ -179,13 +179,13 @@ public final class Transaction {
                 "Minitable cannot roll back. Read the rows to see what was written, or repeat the write with ON CONFLICT.");
     }
 
-    public void save(String name) {
+    public void save(String name, long portalsOpened) {
         requireBlock("SAVEPOINT");
         if (savepoints.size() == MAX_SAVEPOINTS) {
             throw SqlState.LIMIT_EXCEEDED.error("a transaction can hold at most " + MAX_SAVEPOINTS + " savepoints");
         }
         settings.fixIsolation();
-        savepoints.add(new Savepoint(name, settings.snapshot()));
+        savepoints.add(new Savepoint(name, settings.snapshot(), portalsOpened));
     }
 
     public void release(String name) {
@@ -193,11 +193,13 @@ public final class Transaction {
         savepoints.subList(indexOf(name), savepoints.size()).clear();
     }
 
-    public void rollBackTo(String name) {
+    /** Returns how many portals had been opened at the savepoint. */
+    public long rollBackTo(String name) {
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
         settings.restore(savepoints.getLast().settings());
         status = Status.IN_BLOCK;
+        return savepoints.getLast().portalsOpened();
     }
 
     public void requireBlock(String command) {
