@@ -33,6 +33,9 @@ public final class SessionRegistry implements Sessions {
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean draining;
 
+    /** Those of sessions, and of ended ones whose last answers are still being sent. */
+    private int openConnections;
+
     public SessionRegistry(Services services, Login login, int maxSessions) {
         this.services = services;
         this.login = login;
@@ -53,6 +56,7 @@ public final class SessionRegistry implements Sessions {
         }
         Entry entry = new Entry(random.nextInt(), new Activity(connection::wake), connection);
         int processId = register(entry);
+        openConnections++;
         connection.onDisconnect(
                 () -> entry.activity().cancel(SqlState.CONNECTION_FAILURE.error("the client has gone")));
         Thread.ofPlatform()
@@ -89,7 +93,7 @@ public final class SessionRegistry implements Sessions {
             services.sessions().remove(processId);
             byProcessId.remove(processId);
             connection.close();
-            checkDrained();
+            connection.onDisconnect(this::closed);
         }
     }
 
@@ -112,8 +116,13 @@ public final class SessionRegistry implements Sessions {
         return drained;
     }
 
+    private synchronized void closed() {
+        openConnections--;
+        checkDrained();
+    }
+
     private synchronized void checkDrained() {
-        if (draining && byProcessId.isEmpty()) {
+        if (draining && openConnections == 0) {
             Futures.complete(drained);
         }
     }

@@ -1,7 +1,9 @@
 package io.minitable.gateway.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,7 @@ public final class Connection {
     private static final int FRAME_OVERHEAD_BYTES = 64;
 
     private static final long CHECK_EVERY_MILLIS = 100;
+    private static final long LINGER_SECONDS = 5;
 
     /** Answers frames on the socket's thread, in place of a session that is waiting for them. */
     public interface Shortcut {
@@ -233,7 +238,7 @@ public final class Connection {
         }
     }
 
-    /** Sends what is left and closes the socket. */
+    /** Closes the socket once what is left has been sent, or the client has failed to take it in time. */
     public synchronized void close() {
         released = true;
         memory.release(inUseBytes);
@@ -241,6 +246,8 @@ public final class Connection {
         frames.forEach(frame -> memory.release(frame.sizeBytes()));
         frames.clear();
         output.flushWithoutWaiting();
-        channel.close();
+        Future<?> timeout = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        onDisconnect(() -> timeout.cancel(false));
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
 }
