@@ -132,6 +132,8 @@ final class Backup {
                         .clearAbandonedTabletIds()
                         .clearOrdinal()
                         .clearAlteredVersion()
+                        .clearRenamedMicros()
+                        .clearColumnsRenamedMicros()
                         .clearSamplesVersion()
                         .clearRestoringAs()
                         .build())

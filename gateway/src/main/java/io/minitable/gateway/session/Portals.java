@@ -73,7 +73,8 @@ final class Portals {
     void endTransaction(boolean committed) {
         if (!byName.isEmpty()) {
             closeIf(entry -> entry.life() == Life.TRANSACTION || (!committed && entry.life() != Life.HELD));
-            byName.replaceAll((name, entry) -> new Entry(entry.portal(), Life.HELD, entry.countedBytes(), entry.number()));
+            byName.replaceAll(
+                    (name, entry) -> new Entry(entry.portal(), Life.HELD, entry.countedBytes(), entry.number()));
         }
     }
 

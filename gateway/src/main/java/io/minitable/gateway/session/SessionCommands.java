@@ -44,7 +44,8 @@ final class SessionCommands {
             case Statement.SetTransaction set -> Plan.command("SET", () -> setModes(set.modes(), set.session()));
             case Statement.Commit _ -> end(transaction.status() != Transaction.Status.FAILED);
             case Statement.Rollback _ -> end(false);
-            case Statement.Savepoint save -> Plan.command("SAVEPOINT", () -> transaction.save(save.name(), portals.opened()));
+            case Statement.Savepoint save ->
+                Plan.command("SAVEPOINT", () -> transaction.save(save.name(), portals.opened()));
             case Statement.ReleaseSavepoint release ->
                 Plan.command("RELEASE", () -> transaction.release(release.name()));
             case Statement.RollbackToSavepoint back ->

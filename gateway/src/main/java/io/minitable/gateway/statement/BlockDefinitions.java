@@ -32,7 +32,7 @@ final class BlockDefinitions {
 
     /** The names for one attempt at a statement, given what they mean in this catalog. */
     Namespace check(Namespace names, Catalog catalog, boolean readsSamples) {
- latest = new Checked(names, catalog, readsSamples);
+        latest = new Checked(names, catalog, readsSamples);
         return latest;
     }
 
@@ -75,7 +75,8 @@ final class BlockDefinitions {
     private static void requireSame(String relation, boolean isSame) {
         if (!isSame) {
             throw SqlState.SERIALIZATION_FAILURE.error(
-                    "the definition or a sample of \"" + relation + "\" has changed since this transaction's first read",
+                    "the definition or a sample of \"" + relation
+                            + "\" has changed since this transaction's first read",
                     "Start the transaction again.");
         }
     }
@@ -87,7 +88,7 @@ final class BlockDefinitions {
         private final Map<Long, Table.Stored> named = new HashMap<>();
 
         Checked(Namespace names, Catalog catalog, boolean readsSamples) {
- this.readsSamples = readsSamples;
+            this.readsSamples = readsSamples;
             this.names = names;
             this.catalog = catalog;
         }
@@ -96,7 +97,8 @@ final class BlockDefinitions {
         public Optional<Table> table(Name name) {
             return names.table(name)
                     .map(table -> table instanceof Table.Stored stored
-                            ? named.computeIfAbsent(stored.id(), _ -> check(stored)) : table);
+                            ? named.computeIfAbsent(stored.id(), _ -> check(stored))
+                            : table);
         }
 
         /** A table that has lost its sample would be read from the source, which is ahead of the block's watermark. */
