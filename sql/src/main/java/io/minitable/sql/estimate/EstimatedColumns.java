@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.collect.Streams;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -9,10 +10,12 @@ import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Recursion;
 import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Unnest;
+import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +39,13 @@ final class EstimatedColumns {
                 scalar,
                 part -> estimates.contains(part)
                         || (part instanceof Subquery subquery
-                                && subquery.relation().columns().stream().anyMatch(estimates::contains)));
+                                && (subquery.relation().columns().stream().anyMatch(estimates::contains)
+                                        || usesEstimates(subquery.relation()))));
+    }
+
+    /** Whether a subquery or a lateral side takes an estimate from around it. */
+    boolean usesEstimates(Relation relation) {
+        return !Collections.disjoint(Trees.outerVariables(relation), estimates);
     }
 
     /** Inputs come before subqueries, which may use their columns. */
@@ -48,6 +57,10 @@ final class EstimatedColumns {
         });
         switch (operator) {
             case Project project -> derive(project.bindings());
+            case Values values ->
+                values.rows()
+                        .forEach(row -> derive(Streams.zip(values.columns().stream(), row.stream(), Binding::new)
+                                .toList()));
             case Unnest unnest -> derive(unnest.arrays());
             case Aggregation groups -> {
                 derive(groups.keys());
@@ -74,7 +87,9 @@ final class EstimatedColumns {
     }
 
     private void fold(List<Binding> bindings, Relation operator) {
-        if (!Trees.scans(operator).isEmpty()) {
+        if (!Trees.scans(operator).isEmpty()
+                || usesEstimates(operator)
+                || bindings.stream().anyMatch(binding -> isEstimate(binding.value()))) {
             estimates.addAll(Binding.variables(bindings));
         }
     }

@@ -19,6 +19,7 @@ import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -50,12 +51,8 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
             case Sort sort -> sameRows(sort, inputOf(sort));
             case Unnest unnest -> unnest(unnest, visit(unnest.input()));
             case Recursion recursion -> recursion(recursion);
-            case Values values ->
-                sameRows(
-                        values,
-                        Lineage.complete(
-                                values, values.rows().size() > 1 ? RowKey.UNKNOWN : RowKey.of(List.of(), false)));
             case Relation.With _ -> throw new IllegalStateException("common tables are shared once they are estimated");
+            case Values values -> values(values);
             case Relation.Raw raw -> Lineage.complete(raw, RowKey.UNKNOWN);
         };
     }
@@ -78,11 +75,16 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
         return new Estimator(scaling, isSampled, Trees.append(outerRows, outer));
     }
 
-    /** An estimate for each group stays one inside a subquery or a lateral join that refers to it. */
-    Optional<Meaning> perGroupMeaningOf(Variable variable) {
-        return outerRows.stream()
+    /**
+     * An estimate stays one inside a subquery or a lateral join that refers to it. One that all sampled rows share is taken for a
+     * constant there, since they cannot be joined to anything else that is sampled.
+     */
+    Optional<Meaning> outerMeaningOf(Variable variable) {
+        return outerRows.reversed().stream()
+                .filter(outer ->
+                        outer.meaningOf(variable).isPerGroup() || !outer.shape().isRows())
                 .map(outer -> outer.meaningOf(variable))
-                .filter(Meaning::isPerGroup)
+                .filter(meaning -> meaning.kind().isEstimate())
                 .findFirst();
     }
 
@@ -98,6 +100,25 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
         RowKey key = RowKey.of(
                 stored.schema().keyColumns().stream().map(scan.columns()::get).toList(), sampled);
         return new Lineage(scan, sampled ? Shape.ROWS : Shape.COMPLETE, key, Map.of(), sampled, null);
+    }
+
+    private Lineage values(Values values) {
+        RowKey key = values.rows().size() > 1 ? RowKey.UNKNOWN : RowKey.of(List.of(), false);
+        ScalarReader reader = reader(Lineage.complete(values, key));
+        Map<Variable, Meaning> meanings = new HashMap<>();
+        List<List<Scalar>> rows = new ArrayList<>();
+        for (List<Scalar> row : values.rows()) {
+            List<Scalar> cells = new ArrayList<>();
+            for (Scalar cell : row) {
+                ScalarReader.Read read = reader.read(cell, Claims.BOTH);
+                meanings.merge(values.columns().get(cells.size()), read.meaning(), Meaning::or);
+                cells.add(read.scalar());
+            }
+            rows.add(cells);
+        }
+        boolean hasEstimates =
+                meanings.values().stream().anyMatch(meaning -> meaning.kind().isEstimate());
+        return new Lineage(new Values(values.columns(), rows), Shape.COMPLETE, key, meanings, hasEstimates, null);
     }
 
     private Lineage filter(Filter filter, Lineage input) {

@@ -24,6 +24,7 @@ record GroupAggregates(ScalarReader reader) {
         return aggregate.name().equals("sum")
                 && !aggregate.distinct()
                 && kindOf(aggregate.arguments().getFirst()) == Kind.TOTAL
+                && !reader.read(aggregate.arguments().getFirst()).meaning().isRounded()
                 && (filter == null || !kindOf(filter).isEstimate() || kindOf(filter) == Kind.RANK);
     }
 

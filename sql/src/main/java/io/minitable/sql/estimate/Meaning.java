@@ -12,17 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param isPerGroup whether a correlated subquery, a lateral join or a window estimated it from each row's own part of
  *     the sample. Such values are as noisy as those of groups, even where no row is missing.
  * @param absence what {@link #whenAbsent} gives, where that does not follow from the others
+ * @param isRounded whether it has lost digits. Totals that have are no longer fair to add up, whatever their groups.
  */
 record Meaning(
         Kind kind,
         @Nullable OneRow oneRow,
         boolean isPerGroup,
-        @Nullable Absence absence) {
+        @Nullable Absence absence,
+        boolean isRounded) {
     static final Meaning EXACT = new Meaning(Kind.EXACT, null);
     static final Meaning STATISTIC = new Meaning(Kind.STATISTIC, null);
 
     Meaning(Kind kind, @Nullable OneRow oneRow) {
-        this(kind, oneRow, false, null);
+        this(kind, oneRow, false, null, false);
     }
 
     /** An expression of several kinds is of the last of them. */
@@ -86,11 +88,16 @@ record Meaning(
                 Collections.max(List.of(kind, other.kind)),
                 oneRow == null ? other.oneRow : oneRow,
                 isPerGroup || other.isPerGroup,
-                absence == null ? other.absence : absence);
+                absence == null ? other.absence : absence,
+                isRounded || other.isRounded);
     }
 
     Meaning with(@Nullable Absence replacement) {
-        return new Meaning(kind, oneRow, isPerGroup, replacement);
+        return new Meaning(kind, oneRow, isPerGroup, replacement, isRounded);
+    }
+
+    Meaning rounded(boolean losesDigits) {
+        return new Meaning(kind, oneRow, isPerGroup, absence, losesDigits);
     }
 
     /** What it comes to if the sample lacks some kind of row, where that is known. */
@@ -114,6 +121,6 @@ record Meaning(
     }
 
     Meaning perGroup(boolean varies) {
-        return new Meaning(kind, oneRow, varies && kind.isEstimate(), absence);
+        return new Meaning(kind, oneRow, varies && kind.isEstimate(), absence, isRounded);
     }
 }

@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -41,7 +42,11 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
 
     /** Reads a whole condition, which must not pick anything because rows are absent. */
     Read readCondition(Scalar condition) {
-        return readAnswer(condition, Claims.IF_TRUE);
+        Read read = readAnswer(condition, Claims.IF_TRUE);
+        if (input.shape().isRows() && read.meaning().kind().isEstimate()) {
+            nested.scaling().noteEstimatedPick(read.scalar());
+        }
+        return read;
     }
 
     private Read readAnswer(Scalar scalar, Claims claims) {
@@ -59,7 +64,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
     /** With a check on each test in it that could make such a claim for want of a sampled row. */
     Read read(Scalar scalar, Claims claims) {
         if (scalar instanceof Variable variable) {
-            return new Read(variable, nested.perGroupMeaningOf(variable).orElse(input.meaningOf(variable)));
+            return new Read(variable, nested.outerMeaningOf(variable).orElse(input.meaningOf(variable)));
         }
         if (scalar instanceof Subquery subquery) {
             return new CheckSubqueries(this).read(subquery, claims);
@@ -113,7 +118,11 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
             default -> Meaning.of(kind.isEstimate() ? kind : Meaning.Kind.PADDING);
         };
         meaning = meaning.perGroup(
-                operands.stream().anyMatch(operand -> operand.meaning().isPerGroup()));
+                        operands.stream().anyMatch(operand -> operand.meaning().isPerGroup()))
+                .rounded(meaning.kind() == Meaning.Kind.TOTAL
+                        && (losesDigits(rewritten)
+                                || operands.stream()
+                                        .anyMatch(operand -> operand.meaning().isRounded())));
         if (!(Thresholds.guarded(rewritten, operands) instanceof Call call)) {
             return new Read(rewritten, meaning);
         }
@@ -163,6 +172,27 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
                 || highest.isExtreme()
                 || (hasTotal && highest != Meaning.Kind.POSITIONAL);
         return isArithmetic ? Meaning.Kind.STATISTIC : highest;
+    }
+
+    private static boolean losesDigits(Scalar value) {
+        return switch (value) {
+            case Cast cast -> BoundArithmetic.rounds(cast);
+            case Call call when call.name().equals("/") -> call.type().isInteger();
+            case Call call
+            when call.name().equals("round") -> {
+                SqlType operand = call.arguments().getFirst().type();
+                yield !Numbers.isExact(operand)
+                        || operand.scale()
+                                > (call.arguments().size() == 1
+                                        ? 0
+                                        : digitsIn(call.arguments().getLast()));
+            }
+            default -> false;
+        };
+    }
+
+    private static long digitsIn(Scalar digits) {
+        return digits instanceof Constant(Number count, var _) ? count.longValue() : Long.MIN_VALUE;
     }
 
     private boolean isGrand(Read value) {

@@ -49,6 +49,7 @@ final class ScaleAggregates {
 
     private boolean dependsOnGrouping;
     private boolean picksGroups;
+    private boolean hasEstimatedKey;
     private boolean weighsGroupsAlike;
 
     ScaleAggregates(Scaling scaling, ScalarReader reader) {
@@ -61,6 +62,8 @@ final class ScaleAggregates {
 
     Lineage apply(Aggregation aggregation) {
         List<Binding> keys = reader.readAll(aggregation.keys(), meanings);
+        // The total or the rank of a joined group only labels it.
+        hasEstimatedKey = meanings.values().stream().anyMatch(key -> key.kind() == Kind.STATISTIC);
         boolean isPlain = aggregation.groupingSets().isEmpty();
         boolean isByKey = hasGroupsOfOneKey(keys, aggregation.groupingSets());
         if (isByKey && (keys.isEmpty() || !isPlain)) {
@@ -200,11 +203,23 @@ final class ScaleAggregates {
         Read result;
         if (isOfRows) {
             RowAggregates.check(written, reader);
-            result = ofRows.estimate(aggregate);
+            result = written.side() != Side.ESTIMATE && restsOnEstimates(operands)
+                    ? openSide(written)
+                    : ofRows.estimate(aggregate);
         } else {
             result = isExact && !operands.kind().isEstimate() ? ofExact(aggregate) : ofEstimates(aggregate, written);
         }
         return new Read(result.scalar(), result.meaning().perGroup(isExact && operands.isPerGroup()));
+    }
+
+    /** Whether an estimate decides which rows count, or for how much. No bound allows for that estimate's own error. */
+    private boolean restsOnEstimates(Meaning operands) {
+        return !scaling.rate().isWhole()
+                && (operands.kind().isEstimate() || hasEstimatedKey || scaling.isPickedByEstimate(input.relation()));
+    }
+
+    private static Read openSide(Aggregate bound) {
+        return new Read(new Constant(null, bound.type()), Meaning.STATISTIC);
     }
 
     /** An extreme or a distinct count of rows moves with the rate anyway, and a mean of them by chance alone. */
@@ -235,7 +250,7 @@ final class ScaleAggregates {
                     : new Read(Numbers.stored(sumOf(support, aggregate.filter()), SqlType.BIGINT), Meaning.STATISTIC);
         }
         if (aggregate.side() != Side.ESTIMATE && !scaling.rate().isWhole()) {
-            return new Read(new Constant(null, aggregate.type()), Meaning.STATISTIC);
+            return openSide(aggregate);
         }
         Meaning meaning = Meaning.STATISTIC;
         if (ofGroups.isSumOfTotals(written)) {

@@ -3,6 +3,7 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.tree.Binding;
@@ -37,6 +38,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
     private static final Set<String> POSITIONAL =
             Set.of("row_number", "rank", "dense_rank", "lag", "lead", "first_value", "last_value", "nth_value");
     private static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
+    private static final int DECILES = 10;
     private static final int LAST_RANK = 1_000_000_000;
     private static final Set<String> RELATIVE = Set.of("ntile", "percent_rank", "cume_dist");
 
@@ -119,9 +121,30 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                 rows = ThinGroups.doubted(
                         ThinGroups.filled(Probe.Test.FILLED_IF_TESTED, sized, size.variable(), Scalars.integer(1)),
                         size.variable());
+            } else if (RELATIVE.contains(window.function().name())
+                    && reader.input().shape().isRows()
+                    && !reader.input().key().followsFrom(window.partition())
+                    && !scaling.rate().isWhole()) {
+                rows = withSharesFilled(rows, window);
             }
         }
         return rows;
+    }
+
+    /**
+     * A row's place among n is known only to one part in n, and that error adds up over partitions. So each tile must be
+     * filled as a group must, or each tenth if there are no tiles. The tiles of a single partition need only a row each.
+     */
+    private Relation withSharesFilled(Relation rows, Window window) {
+        Binding size = scaling.variables()
+                .bind("support", new Window(Aggregates.countRows(null), window.partition(), List.of(), null));
+        List<Scalar> arguments = window.function().arguments();
+        Scalar support = AddedAggregates.real(
+                "{0} * {1} / {2}",
+                size.variable(),
+                Numbers.real(window.partition().isEmpty() ? (double) ThinGroups.ROWS : 1),
+                arguments.isEmpty() ? Numbers.real(DECILES) : arguments.getFirst());
+        return ThinGroups.filled(Probe.Test.FILLED, new Windowing(rows, List.of(size)), support, Scalars.integer(1));
     }
 
     /** What the rows that a window's function takes in have in common. */

@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.core.Rate;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -36,6 +37,7 @@ final class Scaling {
     private final Set<Variable> supports = new HashSet<>();
     private final Set<Scan> lookups = new HashSet<>();
     private final Set<Set<Scan>> sampledTogether = new HashSet<>();
+    private final Set<Scalar> estimatedPicks = new HashSet<>();
     private final Set<Variable> uniform = new HashSet<>();
     private boolean addsTotals;
 
@@ -133,6 +135,15 @@ final class Scaling {
     /** Whether the column of an aggregation is the number of its sampled rows. */
     boolean isSupport(Variable column) {
         return supports.contains(column);
+    }
+
+    /** Notes a condition by which an estimate picks among sampled rows. */
+    void noteEstimatedPick(Scalar condition) {
+        estimatedPicks.addAll(Scalars.conjuncts(condition));
+    }
+
+    boolean isPickedByEstimate(Relation rows) {
+        return !estimatedPicks.isEmpty() && Trees.containsScalar(rows, estimatedPicks::contains);
     }
 
     void noteUniform(Variable column) {

@@ -84,9 +84,10 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
                 : new Call("case", List.of(Scalars.and(own), value, new Constant(null, value.type())), value.type());
     }
 
+    /** Whether a shard can compute it. */
     private static boolean isPlain(Scalar scalar) {
         return Trees.size(scalar) <= MAX_EXPRESSION_SIZE
                 && Trees.isMovable(scalar)
-                && !Scalars.contains(scalar, Formula::needsGateway);
+                && !Scalars.contains(scalar, part -> part instanceof Scalar.Raw || Formula.needsGateway(part));
     }
 }

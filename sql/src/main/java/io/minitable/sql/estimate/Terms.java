@@ -114,6 +114,9 @@ final class Terms {
 
     /** An estimate that is no expression of others. */
     Term termOf(Scalar estimate) {
+        if (estimate instanceof Subquery subquery && estimated.usesEstimates(subquery.relation())) {
+            return Term.open(estimate);
+        }
         if (estimate instanceof Subquery subquery && subquery.kind() == SubqueryKind.SCALAR) {
             return new Term(subquery, boundOf(subquery, Side.LOW), boundOf(subquery, Side.HIGH), null);
         }
@@ -121,6 +124,7 @@ final class Terms {
             return Term.open(estimate);
         }
         return terms.computeIfAbsent(column, _ -> switch (makers.get(column)) {
+            case Relation maker when estimated.usesEstimates(maker) -> Term.open(column);
             case Aggregation groups
             when values.get(column) instanceof Aggregate aggregate ->
                 added(groups).term(aggregate);
@@ -190,7 +194,10 @@ final class Terms {
             return Optional.empty();
         }
         Map<Variable, Scalar> keys = Trees.definitions(groups.keys());
-        List<Scalar> partition = window.partition().stream().map(this::resolved).toList();
+        List<Scalar> partition = window.partition().stream()
+                .map(this::resolved)
+                .filter(key -> !(key instanceof Scalar.Constant))
+                .toList();
         if (!keys.keySet().containsAll(Trees.variables(partition))
                 || !partition.stream().allMatch(Trees::isMovable)) {
             return Optional.empty();

@@ -2,6 +2,7 @@ package io.minitable.sql.statistics;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.PrimitiveIterator;
@@ -91,6 +92,17 @@ public final class Propagation {
         }
     }
 
+    /** For the part of a program that ends before this position and makes one value. */
+    private Propagation(Propagation whole, int end) {
+        int start = end;
+        for (int lacking = 1; lacking > 0; lacking += whole.program[start] >= 0 ? -1 : 1) {
+            start--;
+        }
+        terms.addAll(whole.terms);
+        correlations = whole.correlations;
+        program = Arrays.copyOfRange(whole.program, start, end);
+    }
+
     private static double correlation(Term one, Term other, double covariance) {
         if (one.variance == 0 || other.variance == 0) {
             return 0;
@@ -101,11 +113,30 @@ public final class Propagation {
     }
 
     public double low() {
-        return bound(-1);
+        return hasPole() ? Double.NEGATIVE_INFINITY : bound(-1);
     }
 
     public double high() {
-        return bound(1);
+        return hasPole() ? Double.POSITIVE_INFINITY : bound(1);
+    }
+
+    /** A divisor that may have either sign lets the result have any size and sign. */
+    private boolean hasPole() {
+        for (int i = 0; i < program.length; i++) {
+            if (program[i] == Operator.OVER.code() && new Propagation(this, i).spansZero()) {
+                return true;
+            } else if (program[i] == Operator.POWER.code()) {
+                var exponent = new Propagation(this, i);
+                if (exponent.bound(-1) < 0 && new Propagation(this, i - exponent.program.length).spansZero()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean spansZero() {
+        return bound(-1) < 0 && bound(1) > 0;
     }
 
     private double bound(int side) {
