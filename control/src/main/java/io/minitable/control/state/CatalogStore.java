@@ -27,11 +27,13 @@ final class CatalogStore implements CatalogEditor {
     private Catalog catalog =
             new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
     private long nextId = 1;
+    private Release rules = Release.PRESENT;
     private long idGap;
     private long versionGap;
 
     /** The command's first id, and its first version, come after a gap of this size. */
-    void beginCommand(long gap) {
+    void beginCommand(Release release, long gap) {
+        rules = release;
         idGap = gap;
         versionGap = gap;
     }
@@ -132,12 +134,18 @@ final class CatalogStore implements CatalogEditor {
         }
     }
 
+    void requireRoomFor(TableDescriptor table) {
+        TableDescriptor.Builder stored = table.toBuilder();
+        rules.clearLaterFields(stored);
+        requireRoomFor(stored.build(), 0);
+    }
+
     void requireRoomFor(MessageLite addition) {
         requireRoomFor(addition, 0);
     }
 
     void requireRoomFor(MessageLite addition, int replacedBytes) {
-        if (catalog.state().getSerializedSize() - replacedBytes + addition.getSerializedSize() > MAX_CATALOG_BYTES) {
+        if (rules.sizeOf(catalog.state()) - replacedBytes + addition.getSerializedSize() > MAX_CATALOG_BYTES) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "the catalog would exceed its limit of " + (MAX_CATALOG_BYTES >> 20) + " MiB",
                     "Drop the tables, views and roles that are no longer needed.");
@@ -221,6 +229,7 @@ final class CatalogStore implements CatalogEditor {
     }
 
     private void publish(CatalogState.Builder next) {
+        rules.clearLaterFields(next);
         if (!next.build().equals(catalog.state())) {
             long version = nextVersion();
             if (versionGap > 0) {

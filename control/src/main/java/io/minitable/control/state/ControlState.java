@@ -25,7 +25,10 @@ import java.util.random.RandomGenerator;
 
 /** All that the controllers replicate. Others may read it, on the loop; only {@link #apply} changes it. */
 public final class ControlState {
-    public static final int FORMAT_VERSION = 1;
+    /** Of commands. It rises with any change to what one does, and the old rules stay, as a {@link Release}. */
+    public static final int FORMAT_VERSION = 2;
+
+    private static final int SNAPSHOT_FORMAT = 1;
 
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */
     private static final int REMEMBERED_REQUESTS = 4_096;
@@ -50,6 +53,7 @@ public final class ControlState {
     private final ForgottenHistory forgotten = new ForgottenHistory(catalog, directory, forces);
     private final SequencedMap<Long, ControlResult> requests = new LinkedHashMap<>();
     private final Map<String, ControlPlugin> plugins = new LinkedHashMap<>();
+    private final SecondReading secondReading = new SecondReading(this);
     private ClockState clock = ClockState.getDefaultInstance();
     private long clusterId;
 
@@ -115,7 +119,12 @@ public final class ControlState {
     }
 
     public ControlResult apply(ControlCommand command) throws InvalidProtocolBufferException {
-        requireKnownFormat(command.getFormatVersion());
+        Release writer = Release.of(command);
+        secondReading.before(command, writer);
+        return apply(command, writer);
+    }
+
+    ControlResult apply(ControlCommand command, Release rules) throws InvalidProtocolBufferException {
         long requestId = switch (command.getCommandCase()) {
             case FORCE_TABLET -> command.getForceTablet().getRequestId();
             case RESTORE_TABLE -> command.getRestoreTable().getRequestId();
@@ -129,10 +138,11 @@ public final class ControlState {
             return earlier;
         }
         long catalogVersion = catalog().version();
-        catalog.beginCommand(command.getEntropy() == 0 ? 0 : 1 + Math.floorMod(command.getEntropy(), largestGap()));
+        catalog.beginCommand(
+                rules, command.getEntropy() == 0 ? 0 : 1 + Math.floorMod(command.getEntropy(), largestGap()));
         ControlResult.Builder result = ControlResult.newBuilder();
         try {
-            carryOut(command, result);
+            carryOut(command, rules, result);
         } catch (MinitableException refusal) {
             result.setFailure(Messages.of(refusal));
         }
@@ -145,7 +155,8 @@ public final class ControlState {
         return result.build();
     }
 
-    private void carryOut(ControlCommand command, ControlResult.Builder result) throws InvalidProtocolBufferException {
+    private void carryOut(ControlCommand command, Release rules, ControlResult.Builder result)
+            throws InvalidProtocolBufferException {
         switch (command.getCommandCase()) {
             case TAKE_OVER -> takeOver(command.getTakeOver());
             case RAISE_CEILING_MICROS -> raiseCeiling(command.getRaiseCeilingMicros());
@@ -156,8 +167,8 @@ public final class ControlState {
                         command.getSetDraining().getDraining());
             case FORGET_NODE_ID -> nodes.forget(command.getForgetNodeId());
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
-            case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList());
-            case PLAN_SPLIT -> result.setId(directory.planSplit(command.getPlanSplit(), catalog::nextId));
+            case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList(), rules);
+            case PLAN_SPLIT -> result.setId(directory.planSplit(command.getPlanSplit(), rules, catalog::nextId));
             case FORCE_TABLET ->
                 result.setId(forces.apply(command.getForceTablet()))
                         .setNotice(command.getForceTablet().getNotice());
@@ -217,13 +228,13 @@ public final class ControlState {
         return catalog().isForgotten(reported.getTabletId()) && directory.isSuperseded(reported);
     }
 
-    private void record(List<TabletDescriptor> reports) {
+    private void record(List<TabletDescriptor> reports, Release rules) {
         for (TabletDescriptor reported : reports) {
             if (isStray(reported)) {
                 forces.abandon(reported.getTableId(), List.of(reported.getTabletId()));
             }
         }
-        directory.record(reports);
+        directory.record(reports, rules);
     }
 
     private void remember(long requestId, ControlResult result) {
@@ -238,8 +249,14 @@ public final class ControlState {
     }
 
     public ControlSnapshot save() {
+        ControlSnapshot.Builder snapshot = saveOwn().toBuilder();
+        secondReading.save().ifPresent(snapshot::setSecondReading);
+        return snapshot.build();
+    }
+
+    ControlSnapshot saveOwn() {
         ControlSnapshot.Builder snapshot = ControlSnapshot.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
+                .setFormatVersion(SNAPSHOT_FORMAT)
                 .setClusterId(clusterId)
                 .setNextId(nextId())
                 .setClock(clock)
@@ -254,7 +271,12 @@ public final class ControlState {
     }
 
     public void restore(ControlSnapshot snapshot) throws InvalidProtocolBufferException {
-        requireKnownFormat(snapshot.getFormatVersion());
+        restoreOwn(snapshot);
+        secondReading.restore(snapshot.hasSecondReading() ? snapshot.getSecondReading() : null);
+    }
+
+    void restoreOwn(ControlSnapshot snapshot) throws InvalidProtocolBufferException {
+        requireFormat(snapshot.getFormatVersion(), SNAPSHOT_FORMAT);
         clusterId = snapshot.getClusterId();
         clock = snapshot.getClock();
         catalog.restore(snapshot.getCatalog(), snapshot.getNextId());
@@ -267,10 +289,10 @@ public final class ControlState {
         }
     }
 
-    private static void requireKnownFormat(int version) {
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException("the controllers' state has format " + version
-                    + ", and this version of Minitable reads only format " + FORMAT_VERSION);
+    static void requireFormat(int version, int known) {
+        if (version != known) {
+            throw new IllegalStateException(
+                    "the controllers' state has format " + version + ", which this version of Minitable cannot read");
         }
     }
 }

@@ -114,7 +114,7 @@ public final class TabletDirectory {
                 && table.tabletAt(TableTablets.startOf(reported)).getTablet().getTabletId() > reported.getTabletId();
     }
 
-    void record(List<TabletDescriptor> reports) {
+    void record(List<TabletDescriptor> reports, Release rules) {
         for (TabletDescriptor reported : reports) {
             if (isNews(reported)) {
                 TabletEntry before = byId.getOrDefault(reported.getTabletId(), TabletEntry.getDefaultInstance());
@@ -127,7 +127,11 @@ public final class TabletDirectory {
                         reported.getGrownVersion() == before.getTablet().getGrownVersion()
                                 ? after
                                 : after.clearPlannedSplits());
-                recordChild(before, reported);
+                if (rules == Release.FIRST) {
+                    recordPlannedChild(before, reported.getKeys().getEnd());
+                } else {
+                    recordChild(before, reported);
+                }
             }
         }
         forgetSealedTables();
@@ -179,14 +183,27 @@ public final class TabletDirectory {
                         .setTablet(child.toBuilder().setTabletId(childId).setKeys(table.rangeOf(child)))));
     }
 
+    /** As the first release did: the child gets all that its parent gave up, whatever else is listed there. */
+    private void recordPlannedChild(TabletEntry before, ByteString start) {
+        TabletDescriptor whole = before.getTablet();
+        plannedChildId(before, start, _ -> true)
+                .filter(childId -> !whole.getKeys().getEnd().equals(start) && !byId.containsKey(childId))
+                .ifPresent(childId -> put(TabletEntry.newBuilder()
+                        .setStarted(true)
+                        .setTablet(whole.toBuilder()
+                                .setTabletId(childId)
+                                .clearMembersIndex()
+                                .setKeys(whole.getKeys().toBuilder().setStart(start)))));
+    }
+
     /** Returns the child's id. Earlier plans for the key are kept, because a command that was given up may yet arrive. */
-    long planSplit(ControlCommand.PlanSplit plan, LongSupplier ids) {
+    long planSplit(ControlCommand.PlanSplit plan, Release rules, LongSupplier ids) {
         TabletEntry entry = requireTablet(plan.getTabletId());
         ByteString key = plan.getKey();
         if (plan.getPinned()) {
             table(entry.getTablet().getTableId()).orElseThrow().pinned.add(Key.from(key));
         }
-        if (key.equals(entry.getTablet().getKeys().getStart())) {
+        if (rules != Release.FIRST && key.equals(entry.getTablet().getKeys().getStart())) {
             return plan.getTabletId();
         }
         return plannedChildId(entry, key, id -> id >= plan.getFirstNewId()).orElseGet(() -> {

@@ -1,0 +1,49 @@
+package io.minitable.control.state;
+
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.ShardDescriptor;
+import io.minitable.protocol.TableDescriptor;
+
+/**
+ * Whose rules a command of the log is applied by. Ids are not in the log: each command takes the next ones. So a command
+ * has to do just what it did for its writer, or all that was made later gets the id, and the data, of something else.
+ */
+enum Release {
+    FIRST,
+    SECOND,
+    PRESENT;
+
+    static Release of(ControlCommand command) {
+        if (command.getFormatVersion() == ControlState.FORMAT_VERSION) {
+            return PRESENT;
+        }
+        ControlState.requireFormat(command.getFormatVersion(), 1);
+        return command.getEntropy() == 0 ? FIRST : SECOND;
+    }
+
+    /** Commands compare shards whole, and are refused by the catalog's size, so a later field could change their outcome. */
+    void clearLaterFields(CatalogState.Builder catalog) {
+        if (this != PRESENT) {
+            catalog.clearRemovedVersion();
+            catalog.getTablesBuilderList().forEach(this::clearLaterFields);
+        }
+        if (this == FIRST) {
+            catalog.clearRolesVersion();
+        }
+    }
+
+    void clearLaterFields(TableDescriptor.Builder table) {
+        if (this != PRESENT) {
+            table.clearSamplesVersion();
+        }
+        if (this == FIRST) {
+            table.clearAlteredVersion().getShardsBuilderList().forEach(ShardDescriptor.Builder::clearPinned);
+        }
+    }
+
+    /** What counts against the catalog's limit. */
+    int sizeOf(CatalogState catalog) {
+        return (this == FIRST ? catalog.toBuilder().clearNextId().build() : catalog).getSerializedSize();
+    }
+}

@@ -1,0 +1,109 @@
+package io.minitable.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.control.agent.NodeAgent;
+import io.minitable.control.agent.NodeMemory;
+import io.minitable.control.group.ControllerProbes;
+import io.minitable.control.group.Leadership;
+import io.minitable.control.state.ControlState;
+import io.minitable.core.Settings;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.ControlSnapshot;
+import io.minitable.protocol.NodeRole;
+import io.minitable.simulation.VirtualProcess;
+import io.minitable.simulation.World;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Each file in {@code logs} has delimited messages: a state, the state that a release itself reached from there, and the
+ * commands between, which its simulator wrote. The second release gives other ids than the first to what the first's logs make.
+ */
+class ReleasedLogsTest {
+    private record Log(ControlSnapshot start, ControlSnapshot end, List<ControlCommand> commands) {
+        static Log read(String name) throws IOException {
+            try (InputStream file = new GZIPInputStream(Log.class.getResourceAsStream("/logs/" + name + ".gz"))) {
+                Log log = new Log(
+                        ControlSnapshot.parseDelimitedFrom(file),
+                        ControlSnapshot.parseDelimitedFrom(file),
+                        new ArrayList<>());
+                for (ControlCommand next; (next = ControlCommand.parseDelimitedFrom(file)) != null; ) {
+                    log.commands.add(next);
+                }
+                return log;
+            }
+        }
+
+        ControlState replay() throws IOException {
+            ControlState state = restored(start);
+            for (ControlCommand command : commands) {
+                var _ = state.apply(command);
+            }
+            return state;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first-1", "first-2"})
+    void theFirstReleasesLogGivesTheStateThatItReached(String name) throws IOException {
+        Log log = Log.read(name);
+        ControlState state = log.replay();
+
+        var _ = state.apply(ControlCommand.newBuilder()
+                .setFormatVersion(ControlState.FORMAT_VERSION)
+                .setEntropy(1)
+                .setRaiseCeilingMicros(0)
+                .build());
+
+        assertThat(comparable(state.save()))
+                .isEqualTo(comparable(restored(log.end()).save()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"second-1", "second-2", "second-3", "first-then-second"})
+    void theSecondReleasesLogGivesTheStateThatItReached(String name) throws IOException {
+        Log log = Log.read(name);
+
+        assertThat(log.replay().save()).isEqualTo(log.end());
+    }
+
+    @Test
+    void checkpointsAmongTheFirstReleasesCommandsKeepWhatTheSecondMadeOfThem() throws IOException {
+        Log log = Log.read("first-then-second");
+        ControlState state = restored(log.start());
+
+        for (ControlCommand command : log.commands()) {
+            var _ = state.apply(command);
+            state = restored(state.save());
+        }
+
+        assertThat(state.save()).isEqualTo(log.end());
+    }
+
+    /** The first release had no such fields. They say when the catalog was published, and which tablets stay apart. */
+    private static ControlSnapshot comparable(ControlSnapshot state) {
+        ControlSnapshot.Builder rest = state.toBuilder();
+        rest.getCatalogBuilder().clearNextId();
+        rest.getTablesBuilderList().forEach(table -> table.clearPinnedKeys());
+        return rest.build();
+    }
+
+    private static ControlState restored(ControlSnapshot snapshot) throws IOException {
+        VirtualProcess process = new World(1).start("c1", new Settings(Map.of()));
+        NodeAgent agent =
+                NodeAgent.start(process, List.of("c1"), List.of(NodeRole.CONTROLLER), new NodeMemory.OnHeap());
+        ControlState state = new ControlState();
+        Plugins.create(new Leadership(process, state, new ControllerProbes(process, agent), agent.clock()))
+                .forEach(state::add);
+        state.restore(snapshot);
+        return state;
+    }
+}
