@@ -59,7 +59,7 @@ public interface ReplicatedGroup<R> {
     /**
      * Asks the leader to move the group to one, two or three voters, a safe step at a time. New nodes
      * need no preparation. The wish ends with this leadership, which is handed over if this node is
-     * not wanted, so repeat it at the current leader until {@link #members} matches.
+     * not wanted, and adds no node after 3 s, so repeat it at the current leader until {@link #members} matches.
      */
     void setVoters(List<NodeRef> wanted);
 

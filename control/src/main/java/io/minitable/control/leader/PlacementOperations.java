@@ -51,6 +51,7 @@ final class PlacementOperations {
         long tableId = term.state().catalog().requireTable(request.getTable()).id();
         TableTablets table = term.directory().table(tableId).orElseThrow();
         Key key = Key.from(request.getKey());
+        merges.leaveUnfinished(tableId, key);
         TabletDescriptor tablet = table.tabletAt(key).getTablet();
         if (merges.isUnderWay(tablet)
                 || !tablets.status(tablet.getTabletId()).wholeUntil.hasPassed(term.nowNanos())) {

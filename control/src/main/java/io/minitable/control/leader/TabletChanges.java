@@ -70,7 +70,13 @@ final class TabletChanges {
         Move move = status.move;
         TabletDescriptor tablet =
                 term.directory().tablet(tabletId).map(TabletEntry::getTablet).orElse(null);
-        if (move == null || tablet == null || isRetired(tablet) || isHopeless(tablet, move)) {
+        if (move == null || tablet == null || isRetired(tablet)) {
+            end(tabletId);
+        } else if (isHopeless(tablet, move)) {
+            // Its leader would otherwise add the target, if that came back at once.
+            tablets.leader(tablet)
+                    .filter(_ -> !isHalfMoved(tablet, term.settings()))
+                    .ifPresent(leader -> sendReplicas(leader, tabletId, tablet.getVotersList()));
             end(tabletId);
         } else if (hasArrived(tablet, move)) {
             status.pinnedUntil.set(

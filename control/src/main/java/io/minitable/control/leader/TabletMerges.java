@@ -6,7 +6,9 @@ import io.minitable.control.placement.MergePolicy;
 import io.minitable.control.placement.Server;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.FreezeTabletRequest;
@@ -22,9 +24,11 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -51,6 +55,9 @@ final class TabletMerges {
     private final TabletChanges changes;
     /** By the right tablet's id. */
     private final Map<Long, Deadline> underWay = new LinkedHashMap<>();
+
+    /** Operators' merges that have begun. Their further parts follow even if the caller has left. */
+    private final Set<MergeKeys> unfinished = new LinkedHashSet<>();
 
     TabletMerges(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands, TabletChanges changes) {
         this.term = term;
@@ -113,6 +120,7 @@ final class TabletMerges {
                 .takeWhile(tablet -> keys.contains(TableTablets.startOf(tablet)))
                 .toList();
         if (rest.isEmpty()) {
+            unfinished.remove(request);
             return Operation.done();
         }
         TabletDescriptor right = rest.getFirst();
@@ -123,9 +131,25 @@ final class TabletMerges {
             if (obstacle.isPresent()) {
                 return Operation.waiting(obstacle.get());
             }
+            unfinished.add(request);
             begin(right, "operator");
         }
         return Operation.waiting("tablet " + right.getTabletId() + " is merging");
+    }
+
+    /** An operator's split has the last word over an earlier merge. */
+    void leaveUnfinished(long tableId, Key boundary) {
+        unfinished.removeIf(request -> request.getTableId() == tableId
+                && Messages.range(request.getKeys()).contains(boundary));
+    }
+
+    private void continueMerge(MergeKeys request) {
+        try {
+            var _ = merge(request);
+        } catch (MinitableException refusal) {
+            LOG.info("A merge ends unfinished: {}", refusal.getMessage());
+            unfinished.remove(request);
+        }
     }
 
     private void requireRoom(TabletDescriptor left, List<TabletDescriptor> rest) {
@@ -170,6 +194,9 @@ final class TabletMerges {
 
     /** Takes each merge a step further. The keys of a frozen tablet are waiting, so call it whenever the directory changes. */
     void pursueAll() {
+        if (!unfinished.isEmpty()) {
+            List.copyOf(unfinished).forEach(this::continueMerge);
+        }
         if (!underWay.isEmpty()) {
             List.copyOf(underWay.keySet()).forEach(this::pursue);
         }

@@ -98,6 +98,7 @@ final class LeaderDuties<R> {
         if (reconfiguration == null || !reconfiguration.aimsAt(wanted)) {
             reconfiguration = new Reconfiguration(surroundings, log, leader, this::transferTo, wanted);
         }
+        reconfiguration.renew();
     }
 
     void receive(NodeRef sender, GroupMessage.Inquiry inquiry) {

@@ -7,6 +7,7 @@ import io.minitable.replication.consensus.Leader;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 final class Reconfiguration {
     private static final int CAUGHT_UP_TICKS = 10;
     private static final int INQUIRY_TICKS = 4;
+    /** A wish that has not been repeated for so long may have been given up, and adds no new node. */
+    private static final Duration WISH_LIFE = Duration.ofSeconds(3);
 
     private final Surroundings surroundings;
     private final GroupLog log;
@@ -38,6 +41,7 @@ final class Reconfiguration {
     private long nextRecentIndex;
     private boolean reached;
     private long nextInquiryTick;
+    private long wishedNanos;
 
     Reconfiguration(
             Surroundings surroundings, GroupLog log, Leader leader, Consumer<NodeRef> transfer, List<NodeRef> wanted) {
@@ -53,6 +57,10 @@ final class Reconfiguration {
 
     boolean aimsAt(List<NodeRef> voters) {
         return wanted.equals(voters);
+    }
+
+    void renew() {
+        wishedNanos = surroundings.environment().loop().nanoTime();
     }
 
     void tick() {
@@ -103,6 +111,9 @@ final class Reconfiguration {
 
     /** Replicas that restart wait for every member, so a node is added only once it has answered. A late wish may name a dead one. */
     private Optional<GroupMembers> add(GroupMembers members, NodeRef node) {
+        if (surroundings.environment().loop().nanoTime() - wishedNanos > WISH_LIFE.toNanos()) {
+            return Optional.empty();
+        }
         Long run = runs.get(node.getId());
         if (run != null) {
             return Optional.of(
