@@ -5,34 +5,25 @@ import io.minitable.control.placement.Server;
 import io.minitable.control.placement.TablePlacer;
 import io.minitable.control.placement.Tablet;
 import io.minitable.control.state.SplitKeys;
-import io.minitable.control.state.TableTablets;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
-import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
-import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
-/** Checks and commits changes to the catalog, and waits for the tablets that they start or seal. */
+/** Checks and commits changes to the catalog. */
 final class CatalogOperations {
     private static final int SHARD_REPLICAS = 2;
     private static final int MAX_REPLICAS_A_SERVER = 10_000;
@@ -40,30 +31,18 @@ final class CatalogOperations {
     /** How long a new leader waits for a young cluster's servers to register before it refuses a table. */
     private static final Duration START_UP_GRACE = Duration.ofSeconds(10);
 
-    /** After this long the caller is told that tablets have not started or sealed. */
-    private static final Duration PATIENCE = Duration.ofSeconds(20);
-
-    /** A truncated table's samples are empty, so they are ready again in a moment unless sample servers are down. */
-    private static final Duration SAMPLE_PATIENCE = Duration.ofSeconds(5);
-
     /** How long a new table waits for the end of one that is being dropped under its name. */
     private static final Duration SEAL_PATIENCE = Duration.ofSeconds(10);
-
-    private static final String UNSEALED_HINT =
-            "The controllers keep trying. Bring the tablet's servers back, or call minitable.force_tablet.";
-
-    private static final int MAX_WAITING_REQUESTS = 1_024;
 
     private final Term term;
     private final Timekeeper time;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final PlacementDriver placement;
-    private final TableLifecycle lifecycle;
+    private final CatalogWaits waits;
     private final CatalogSpread spread;
     private final Set<Long> placing = new HashSet<>();
     private final ByRequest<Long> arrivalNanos = new ByRequest<>();
-    private final ByRequest<Wait> waits = new ByRequest<>();
 
     CatalogOperations(
             Term term,
@@ -78,30 +57,14 @@ final class CatalogOperations {
         this.nodes = nodes;
         this.tablets = tablets;
         this.placement = placement;
-        this.lifecycle = lifecycle;
+        this.waits = new CatalogWaits(term, nodes, tablets, lifecycle, spread);
         this.spread = spread;
-    }
-
-    /** Since when a request that was applied has been waiting, and for which version to spread. */
-    private record Wait(long sinceNanos, long catalogVersion) {}
-
-    /** A value for each of the latest requests. */
-    private static final class ByRequest<V> {
-        private final SequencedMap<Long, V> values = new LinkedHashMap<>();
-
-        V of(long requestId, Supplier<V> first) {
-            V value = values.computeIfAbsent(requestId, _ -> first.get());
-            if (values.size() > MAX_WAITING_REQUESTS) {
-                values.pollFirstEntry();
-            }
-            return value;
-        }
     }
 
     CompletableFuture<Operation> begin(long requestId, CatalogChange change) {
         Optional<ControlResult> earlier = term.state().resultOf(requestId);
         if (earlier.isPresent()) {
-            return Operation.of(afterLog(requestId, change, earlier.get()));
+            return Operation.of(waits.afterLog(requestId, change, earlier.get()));
         }
         ControlCommand.ChangeCatalog.Builder command = ControlCommand.ChangeCatalog.newBuilder()
                 .setRequestId(requestId)
@@ -117,7 +80,7 @@ final class CatalogOperations {
             var _ = Messages.schema(change.getAlterTable().getAfter());
             requireWitness(change.getAlterTable().getTable());
         }
-        if (freesName(change)) {
+        if (CatalogWaits.freesName(change)) {
             requireGatewaysUp();
         }
         if (redefines(change)) {
@@ -146,30 +109,7 @@ final class CatalogOperations {
                 .exceptionally(failure -> term.state()
                         .resultOf(command.getRequestId())
                         .orElseThrow(() -> MinitableException.from(failure)))
-                .thenApply(result -> afterLog(command.getRequestId(), command.getChange(), result));
-    }
-
-    /** A drop that finds nothing may repeat one that ended with 40003, so it says so only once that one has taken full effect. */
-    private Operation afterLog(long requestId, CatalogChange change, ControlResult result) {
-        if (!result.hasFailure()) {
-            return () -> progress(requestId, change, result.getId());
-        }
-        MinitableException failure = Messages.error(result.getFailure());
-        String table = change.hasDropTable() ? change.getDropTable() : change.getDropTableAndViews();
-        boolean foundNothing = change.hasDropRole()
-                ? failure.is(SqlState.UNDEFINED_OBJECT)
-                : !table.isEmpty() && failure.is(SqlState.UNDEFINED_TABLE);
-        if (!foundNothing) {
-            throw failure;
-        }
-        long retiredId = term.directory().retiredAs(table).map(TableTablets::id).orElse(0L);
-        return () -> {
-            OperationResponse response = progress(requestId, change, retiredId);
-            if (response.getDone()) {
-                throw failure;
-            }
-            return response;
-        };
+                .thenApply(result -> waits.afterLog(command.getRequestId(), command.getChange(), result));
     }
 
     /** Such a change is better not made than made for some gateways. One that takes a table or a right away is made regardless. */
@@ -204,7 +144,8 @@ final class CatalogOperations {
                         throw term.tryAgain();
                     }
                     throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                            "\"" + name + "\" is still being dropped: " + describeUnsealed(old), UNSEALED_HINT);
+                            "\"" + name + "\" is still being dropped: " + waits.describeUnsealed(old),
+                            CatalogWaits.UNSEALED_HINT);
                 });
         refuseFor(spread.strandedBefore(spread.lastChangeOfMeaning()));
     }
@@ -240,17 +181,6 @@ final class CatalogOperations {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "all the tablet servers of \"" + table + "\" are down", "Start one, and alter the table then.");
         }
-    }
-
-    /** Whether a column or a relation loses a name, which another can then take. */
-    private static boolean freesName(CatalogChange change) {
-        List<ColumnDescriptor> before = change.getAlterTable().getBefore().getColumnsList();
-        List<ColumnDescriptor> after = change.getAlterTable().getAfter().getColumnsList();
-        return change.hasRename()
-                || IntStream.range(0, Math.min(before.size(), after.size()))
-                        .anyMatch(position -> !before.get(position)
-                                .getName()
-                                .equals(after.get(position).getName()));
     }
 
     /** A silent gateway may only be cut off from the controllers, and would go on writing to what the name used to mean. */
@@ -335,111 +265,7 @@ final class CatalogOperations {
                 shards);
     }
 
-    private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
-        if (change.hasCreateSample() || change.hasDropSample()) {
-            return Operation.done();
-        }
-        OperationResponse ofTablets = change.hasAlterTable()
-                ? awaitTabletServers(requestId, change)
-                : awaitTablets(requestId, change, tableId);
-        // Both are looked at each time, so that the two waits overlap.
-        OperationResponse ofGateways = awaitGateways(requestId, freesName(change));
-        if (!ofTablets.getDone()
-                || (ofGateways.getDone() && !ofTablets.getDetail().isEmpty())) {
-            return ofTablets;
-        }
-        return ofGateways;
-    }
-
     OperationResponse awaitGateways(long requestId) {
-        return awaitGateways(requestId, false);
-    }
-
-    private OperationResponse awaitGateways(long requestId, boolean freesName) {
-        long version = waitOf(requestId).catalogVersion();
-        List<NodeRef> behind = spread.gatewaysBehind(version);
-        String detail = "not every gateway has confirmed the change: " + String.join(", ", TabletChanges.names(behind));
-        List<Long> undrained = NodeTracker.ids(behind).stream()
-                .filter(id -> !spread.isDrained(id))
-                .toList();
-        boolean needsTheirWord = freesName && !undrained.isEmpty();
-        if (spread.hasSpread(version) && !needsTheirWord) {
-            return Operation.done(freesName && !behind.isEmpty() ? detail : "");
-        }
-        if (isWithin(PATIENCE, requestId)
-                && (!needsTheirWord || undrained.stream().anyMatch(nodes::isUp))) {
-            return Operation.waiting(detail);
-        }
-        throw SqlState.OUTCOME_UNKNOWN.error(
-                (freesName ? "the old name is gone, but " : "the catalog was changed, but ") + detail,
-                "Bring that gateway back in touch, or stop it.");
-    }
-
-    /** Tablet servers refuse a Java client's values for a dropped column, unless a majority is cut off together with it. */
-    private OperationResponse awaitTabletServers(long requestId, CatalogChange change) {
-        long version = waitOf(requestId).catalogVersion();
-        LongPredicate isBehind = id -> nodes.catalogVersion(id) < version;
-        if (!spread.present(NodeRole.TABLET, isBehind.and(nodes::isUp)).isEmpty() && isWithin(PATIENCE, requestId)) {
-            return Operation.waiting("not every tablet server has confirmed the change");
-        }
-        term.state()
-                .catalog()
-                .table(change.getAlterTable().getTable())
-                .filter(_ -> freesName(change))
-                .flatMap(table -> term.directory().table(table.id()))
-                .flatMap(table -> CatalogSpread.withMajorityAmong(table.tablets(), isBehind))
-                .ifPresent(tablet -> {
-                    throw SqlState.OUTCOME_UNKNOWN.error(
-                            "the old name is gone, but most servers of tablet " + tablet.getTabletId()
-                                    + " have not heard",
-                            "Do not use the name again until they are back in touch, or stopped.");
-                });
-        return Operation.done();
-    }
-
-    private OperationResponse awaitTablets(long requestId, CatalogChange change, long tableId) {
-        Optional<TableTablets> table = term.directory().table(tableId);
-        Optional<TableTablets> old = table.flatMap(term.directory()::oldestUnsealed);
-        Optional<String> obstacle = old.map(this::describeUnsealed)
-                .or(() -> table.filter(found -> !found.hasStarted())
-                        .map(found -> describe(found, entry -> !entry.getStarted(), "started")));
-        if (obstacle.isEmpty()) {
-            boolean refilling = term.state().catalog().table(tableId).stream()
-                    .flatMap(found -> found.descriptor().getBandsList().stream())
-                    .anyMatch(band -> !band.getReady());
-            return refilling && isWithin(SAMPLE_PATIENCE, requestId)
-                    ? Operation.waiting("the samples are starting")
-                    : Operation.done();
-        }
-        if (isWithin(PATIENCE, requestId)) {
-            old.or(() -> table).ifPresent(lifecycle::hurry);
-            return Operation.waiting(obstacle.get());
-        }
-        if (old.isEmpty() || change.hasCreateTable()) {
-            return Operation.done(obstacle.get());
-        }
-        throw SqlState.OUTCOME_UNKNOWN.error("the catalog was changed, but " + obstacle.get(), UNSEALED_HINT);
-    }
-
-    private Wait waitOf(long requestId) {
-        return waits.of(requestId, () -> new Wait(term.nowNanos(), spread.lastChangeOfMeaning()));
-    }
-
-    private boolean isWithin(Duration patience, long requestId) {
-        return term.nowNanos() - waitOf(requestId).sinceNanos() < patience.toNanos();
-    }
-
-    private String describeUnsealed(TableTablets table) {
-        return describe(table, entry -> !entry.getTablet().getSealed(), "sealed");
-    }
-
-    private String describe(TableTablets table, Predicate<TabletEntry> isPending, String goal) {
-        return table.tablets().stream()
-                .filter(isPending)
-                .map(TabletEntry::getTablet)
-                .map(tablet ->
-                        "tablet " + tablet.getTabletId() + " has not been " + goal + " " + tablets.troubles(tablet))
-                .findFirst()
-                .orElse("a tablet that was just split has not been " + goal);
+        return waits.awaitGateways(requestId, false);
     }
 }

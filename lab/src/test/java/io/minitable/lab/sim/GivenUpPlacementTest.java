@@ -18,8 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GivenUpPlacementTest {
     private static final long MIDDLE = Workload.KEYS / 2;
 
-    private final SampleScene scene =
-            new SampleScene(2, Map.of("controller.balance", "off", "controller.merge_patience", "60min", "tablet.merge_bytes", "1kb"), "100%");
+    private final SampleScene scene = new SampleScene(
+            2,
+            Map.of("controller.balance", "off", "controller.merge_patience", "60min", "tablet.merge_bytes", "1kb"),
+            "100%");
     private final ControlClient control = scene.cluster.control();
 
     @ParameterizedTest

@@ -1,0 +1,187 @@
+package io.minitable.control.leader;
+
+import io.minitable.control.state.TableTablets;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.ControlResult;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.Messages;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Waits for a committed change to take full effect: for the tablets that it starts or seals, and for the nodes that must know. */
+final class CatalogWaits {
+    static final String UNSEALED_HINT =
+            "The controllers keep trying. Bring the tablet's servers back, or call minitable.force_tablet.";
+
+    /** After this long the caller is told that tablets have not started or sealed. */
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    /** A truncated table's samples are empty, so they are ready again in a moment unless sample servers are down. */
+    private static final Duration SAMPLE_PATIENCE = Duration.ofSeconds(5);
+
+    /** Since when a request that was applied has been waiting, and for which version to spread. */
+    private record Wait(long sinceNanos, long catalogVersion) {}
+
+    private final Term term;
+    private final NodeTracker nodes;
+    private final TabletTracker tablets;
+    private final TableLifecycle lifecycle;
+    private final CatalogSpread spread;
+    private final ByRequest<Wait> waits = new ByRequest<>();
+
+    CatalogWaits(Term term, NodeTracker nodes, TabletTracker tablets, TableLifecycle lifecycle, CatalogSpread spread) {
+        this.term = term;
+        this.nodes = nodes;
+        this.tablets = tablets;
+        this.lifecycle = lifecycle;
+        this.spread = spread;
+    }
+
+    /** A drop that finds nothing may repeat one that ended with 40003, so it says so only once that one has taken full effect. */
+    Operation afterLog(long requestId, CatalogChange change, ControlResult result) {
+        if (!result.hasFailure()) {
+            return () -> progress(requestId, change, result.getId());
+        }
+        MinitableException failure = Messages.error(result.getFailure());
+        String table = change.hasDropTable() ? change.getDropTable() : change.getDropTableAndViews();
+        boolean foundNothing = change.hasDropRole()
+                ? failure.is(SqlState.UNDEFINED_OBJECT)
+                : !table.isEmpty() && failure.is(SqlState.UNDEFINED_TABLE);
+        if (!foundNothing) {
+            throw failure;
+        }
+        long retiredId = term.directory().retiredAs(table).map(TableTablets::id).orElse(0L);
+        return () -> {
+            OperationResponse response = progress(requestId, change, retiredId);
+            if (response.getDone()) {
+                throw failure;
+            }
+            return response;
+        };
+    }
+
+    /** Whether a column or a relation loses a name, which another can then take. */
+    static boolean freesName(CatalogChange change) {
+        List<ColumnDescriptor> before = change.getAlterTable().getBefore().getColumnsList();
+        List<ColumnDescriptor> after = change.getAlterTable().getAfter().getColumnsList();
+        return change.hasRename()
+                || IntStream.range(0, Math.min(before.size(), after.size()))
+                        .anyMatch(position -> !before.get(position)
+                                .getName()
+                                .equals(after.get(position).getName()));
+    }
+
+    private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
+        if (change.hasCreateSample() || change.hasDropSample()) {
+            return Operation.done();
+        }
+        OperationResponse ofTablets = change.hasAlterTable()
+                ? awaitTabletServers(requestId, change)
+                : awaitTablets(requestId, change, tableId);
+        // Both are looked at each time, so that the two waits overlap.
+        OperationResponse ofGateways = awaitGateways(requestId, freesName(change));
+        if (!ofTablets.getDone()
+                || (ofGateways.getDone() && !ofTablets.getDetail().isEmpty())) {
+            return ofTablets;
+        }
+        return ofGateways;
+    }
+
+    OperationResponse awaitGateways(long requestId, boolean freesName) {
+        long version = waitOf(requestId).catalogVersion();
+        List<NodeRef> behind = spread.gatewaysBehind(version);
+        String detail = "not every gateway has confirmed the change: " + String.join(", ", TabletChanges.names(behind));
+        List<Long> undrained = NodeTracker.ids(behind).stream()
+                .filter(id -> !spread.isDrained(id))
+                .toList();
+        boolean needsTheirWord = freesName && !undrained.isEmpty();
+        if (spread.hasSpread(version) && !needsTheirWord) {
+            return Operation.done(freesName && !behind.isEmpty() ? detail : "");
+        }
+        if (isWithin(PATIENCE, requestId)
+                && (!needsTheirWord || undrained.stream().anyMatch(nodes::isUp))) {
+            return Operation.waiting(detail);
+        }
+        throw SqlState.OUTCOME_UNKNOWN.error(
+                (freesName ? "the old name is gone, but " : "the catalog was changed, but ") + detail,
+                "Bring that gateway back in touch, or stop it.");
+    }
+
+    /** Tablet servers refuse a Java client's values for a dropped column, unless a majority is cut off together with it. */
+    private OperationResponse awaitTabletServers(long requestId, CatalogChange change) {
+        long version = waitOf(requestId).catalogVersion();
+        LongPredicate isBehind = id -> nodes.catalogVersion(id) < version;
+        if (!spread.present(NodeRole.TABLET, isBehind.and(nodes::isUp)).isEmpty() && isWithin(PATIENCE, requestId)) {
+            return Operation.waiting("not every tablet server has confirmed the change");
+        }
+        term.state()
+                .catalog()
+                .table(change.getAlterTable().getTable())
+                .filter(_ -> freesName(change))
+                .flatMap(table -> term.directory().table(table.id()))
+                .flatMap(table -> CatalogSpread.withMajorityAmong(table.tablets(), isBehind))
+                .ifPresent(tablet -> {
+                    throw SqlState.OUTCOME_UNKNOWN.error(
+                            "the old name is gone, but most servers of tablet " + tablet.getTabletId()
+                                    + " have not heard",
+                            "Do not use the name again until they are back in touch, or stopped.");
+                });
+        return Operation.done();
+    }
+
+    private OperationResponse awaitTablets(long requestId, CatalogChange change, long tableId) {
+        Optional<TableTablets> table = term.directory().table(tableId);
+        Optional<TableTablets> old = table.flatMap(term.directory()::oldestUnsealed);
+        Optional<String> obstacle = old.map(this::describeUnsealed)
+                .or(() -> table.filter(found -> !found.hasStarted())
+                        .map(found -> describe(found, entry -> !entry.getStarted(), "started")));
+        if (obstacle.isEmpty()) {
+            boolean refilling = term.state().catalog().table(tableId).stream()
+                    .flatMap(found -> found.descriptor().getBandsList().stream())
+                    .anyMatch(band -> !band.getReady());
+            return refilling && isWithin(SAMPLE_PATIENCE, requestId)
+                    ? Operation.waiting("the samples are starting")
+                    : Operation.done();
+        }
+        if (isWithin(PATIENCE, requestId)) {
+            old.or(() -> table).ifPresent(lifecycle::hurry);
+            return Operation.waiting(obstacle.get());
+        }
+        if (old.isEmpty() || change.hasCreateTable()) {
+            return Operation.done(obstacle.get());
+        }
+        throw SqlState.OUTCOME_UNKNOWN.error("the catalog was changed, but " + obstacle.get(), UNSEALED_HINT);
+    }
+
+    private Wait waitOf(long requestId) {
+        return waits.of(requestId, () -> new Wait(term.nowNanos(), spread.lastChangeOfMeaning()));
+    }
+
+    private boolean isWithin(Duration patience, long requestId) {
+        return term.nowNanos() - waitOf(requestId).sinceNanos() < patience.toNanos();
+    }
+
+    String describeUnsealed(TableTablets table) {
+        return describe(table, entry -> !entry.getTablet().getSealed(), "sealed");
+    }
+
+    private String describe(TableTablets table, Predicate<TabletEntry> isPending, String goal) {
+        return table.tablets().stream()
+                .filter(isPending)
+                .map(TabletEntry::getTablet)
+                .map(tablet ->
+                        "tablet " + tablet.getTabletId() + " has not been " + goal + " " + tablets.troubles(tablet))
+                .findFirst()
+                .orElse("a tablet that was just split has not been " + goal);
+    }
+}
