@@ -17,7 +17,7 @@ no tablet (a key outside the old type's range, a view of constants, a login), an
 With a gateway and two tablet servers silent, changes fail with `40003` or `55000`. A gateway that reaches neither controllers nor two tablet servers refuses statements and logins with `57P03`, as does a
 drained one without controllers. Speed was not measured.
 
-**What is left.** The lease rests on clocks that run: a machine that is paused with both its date and its monotonic clock stopped can use the rest of it afterwards. A gateway that is drained while it is
-cut off, against the manual, is waited for only while most servers of some tablet are silent too.
+**What is left.** The lease rests on clocks that run: a machine that is paused with both its date and its monotonic clock stopped can use the rest of it afterwards. A gateway that is cut off before it has heard
+that it is drained is waited for only while most servers of some tablet are silent too.
 
 **Test.** `CutOffGatewayTest`. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now holds back the tablet servers' catalogs too, since its gateway otherwise hears of the force from them.
