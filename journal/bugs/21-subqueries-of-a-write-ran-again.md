@@ -15,6 +15,8 @@ a data error it stays, since no row may need it. A list for `IN` is held only if
 `LIMIT` or `random()`. An `UPDATE` or `DELETE` whose subqueries read tables takes its rows from the snapshot too, or a row
 could be judged by a subquery from before it existed.
 
+A common table that draws values is computed once too, even inside a subquery that depends on the row.
+
 **Cost.** Such a write takes a pin on each tablet that it reads, until it ends. One by keys is now a scan of those keys, so
 past `gateway.max_scan_tablets` tablets of a large table it needs `minitable.allow_large_scans`. A held list counts against
 the sessions' shared memory. Not measured. A retry no longer sees others' newer writes in its subqueries, which is

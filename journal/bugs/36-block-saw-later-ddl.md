@@ -12,6 +12,7 @@ gives `40001`, and so does a table that has lost or renamed a column. A table th
 that it had when the block first read it.
 
 A later tester found that a block whose table lost its sample went on from the source, as it was by then. That gives `40001` too.
+The first form of that check refused the loss of any rate, which `PromisesTest` caught. Now only the last sample counts.
 
 A sample that is behind, or a read with `minitable.read_at`, had the same fault with no block. So the catalog now holds the
 cluster's time at each table's and column's last rename. A query that uses such a name takes that time as its lowest watermark

@@ -1,24 +1,18 @@
 package io.minitable.acceptance.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGStatement;
 
 /** Runs prepared statements many times, in a cluster and in a real PostgreSQL, while the table's definition changes. */
-class PreparedAsPostgresTest {
-    private static final long SEED = Long.getLong("dialect.seed", 1);
+class PreparedAsPostgresTest extends BesidePostgres {
     private static final int RUNS = 8;
 
     /** In a statement, {@code ?i} is an integer, {@code ?t} a text, {@code ?l} a layout and {@code ?p} a JSON path. */
@@ -62,9 +56,6 @@ class PreparedAsPostgresTest {
                     "INSERT INTO moved SELECT i, 100 + i, 200 + i FROM generate_series(0, 3) i"),
             List.of("ALTER TABLE moved ALTER COLUMN a SET DEFAULT 7"));
 
-    private static Postgres postgres;
-
-    private final Random random = new Random(SEED);
     private final List<String> differences = new ArrayList<>();
 
     /** One statement, prepared on both servers. */
@@ -121,22 +112,9 @@ class PreparedAsPostgresTest {
         }
     }
 
-    @BeforeAll
-    static void start() throws IOException {
-        assumeTrue(Postgres.isInstalled(), "needs .ci/install-postgres");
-        postgres = new Postgres();
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        if (postgres != null) {
-            postgres.close();
-        }
-    }
-
     @Test
     void everyRunUsesItsOwnValues() throws SQLException {
-        try (Pair pair = Pair.connect(postgres)) {
+        try (Pair pair = connect()) {
             pair.run(
                     "CREATE TABLE kept (id integer PRIMARY KEY, n integer, note text)",
                     "INSERT INTO kept SELECT i, i, 'n' || i FROM generate_series(0, 3) i");
@@ -158,8 +136,8 @@ class PreparedAsPostgresTest {
     /** The driver prepares a statement again when it is told that its columns have changed, or after DDL of its own. */
     @Test
     void valuesStayUnderTheirNamesThroughChangesOfTheTable() throws SQLException {
-        try (Pair pair = Pair.connect(postgres);
-                Pair other = Pair.connect(postgres)) {
+        try (Pair pair = connect();
+                Pair other = connect()) {
             pair.run(
                     "CREATE TABLE moved (id integer PRIMARY KEY, a integer, b integer)",
                     "INSERT INTO moved SELECT i, 10 + i, 20 + i FROM generate_series(0, 3) i");
@@ -176,10 +154,6 @@ class PreparedAsPostgresTest {
             }
         }
         assertThat(differences).isEmpty();
-    }
-
-    private <T> T pick(List<T> choices) {
-        return choices.get(random.nextInt(choices.size()));
     }
 
     private static void give(PreparedStatement statement, List<Object> values) throws SQLException {

@@ -2,10 +2,8 @@ package io.minitable.acceptance.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.minitable.acceptance.TestCluster;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -19,16 +17,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
  * Gives writes with subqueries to a cluster and to a real PostgreSQL. In the cluster another session keeps changing a
  * column that they do not use, so that rows have to be computed again.
  */
-class WriteSubqueriesTest {
-    private static final long SEED = Long.getLong("dialect.seed", 1);
+class WriteSubqueriesTest extends BesidePostgres {
     private static final int STATEMENTS = Integer.getInteger("dialect.queries", 150) / 4;
     private static final int ROWS = 200;
     private static final String KEYS =
@@ -44,6 +39,8 @@ class WriteSubqueriesTest {
             "(SELECT o.n + (SELECT min(n) FROM scored) FROM scored o WHERE o.id = s.id + 1)",
             "(SELECT count(*) FROM scored o WHERE o.n > s.n)",
             "(WITH top AS (SELECT max(n) m FROM scored) SELECT (SELECT m FROM top) + m - s.n FROM top)",
+            "(WITH ranked AS MATERIALIZED (SELECT n + 0 * random()::int m FROM scored ORDER BY n DESC LIMIT 3)"
+                    + " SELECT (SELECT min(m) FROM ranked) + max(m) - s.n FROM ranked)",
             "cardinality(ARRAY(SELECT n FROM scored WHERE n % 2 = 0))",
             "CASE WHEN s.id < 0 THEN (SELECT n FROM scored) ELSE 1 END",
             "CASE WHEN s.id < 0 THEN (SELECT 1 / (n - n) FROM scored WHERE id = 1) ELSE 2 END",
@@ -78,29 +75,12 @@ class WriteSubqueriesTest {
             "text[]: {a,NULL,\"b c\"}",
             "numeric(30, 10)[]: {12345678901234567.89}");
 
-    private static Postgres postgres;
-
-    private final Random random = new Random(SEED);
-
-    @BeforeAll
-    static void start() throws IOException {
-        assumeTrue(Postgres.isInstalled(), "needs .ci/install-postgres");
-        postgres = new Postgres();
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        if (postgres != null) {
-            postgres.close();
-        }
-    }
-
     @Test
     void subqueriesSeeTheTableAsItWasBeforeTheWrite() throws Exception {
         List<String> differences = new ArrayList<>();
         var stop = new AtomicBoolean();
         var hits = new AtomicLong();
-        try (Pair pair = Pair.connect(postgres);
+        try (Pair pair = connect();
                 ExecutorService threads = Executors.newSingleThreadExecutor()) {
             pair.run("CREATE TABLE scored (id integer PRIMARY KEY, n bigint, hits integer DEFAULT 0)");
             Future<?> other = threads.submit(() -> countHits(stop, hits));
@@ -139,7 +119,7 @@ class WriteSubqueriesTest {
     @Test
     void aResultKeepsItsValueWhateverItsType() throws SQLException {
         List<String> differences = new ArrayList<>();
-        try (Pair pair = Pair.connect(postgres)) {
+        try (Pair pair = connect()) {
             for (int i = 0; i < TYPED.size(); i++) {
                 String table = "typed" + i;
                 String[] typed = TYPED.get(i).split(": ", 2);
@@ -155,6 +135,18 @@ class WriteSubqueriesTest {
             }
         }
         assertThat(differences).isEmpty();
+    }
+
+    @Test
+    void aCommonTableIsComputedOnceThoughItsQueryDependsOnTheRow() throws SQLException {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute(
+                "CREATE TABLE tagged (id integer PRIMARY KEY, tag text)",
+                "INSERT INTO tagged SELECT generate_series(0, " + ROWS + ")",
+                "UPDATE tagged t SET tag = (WITH one AS (SELECT gen_random_uuid()::text u)"
+                        + " SELECT u FROM one WHERE t.id >= 0 AND u = (SELECT u FROM one)) WHERE id IN (" + KEYS + ")");
+        assertThat(cluster.query("SELECT count(DISTINCT tag), count(tag) FROM tagged"))
+                .containsExactly(List.of("1", "150"));
     }
 
     private String write() {
@@ -179,9 +171,5 @@ class WriteSubqueriesTest {
             }
         }
         return true;
-    }
-
-    private String pick(List<String> choices) {
-        return choices.get(random.nextInt(choices.size()));
     }
 }

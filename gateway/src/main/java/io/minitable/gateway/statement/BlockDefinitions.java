@@ -1,7 +1,6 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.Column;
-import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -68,8 +67,10 @@ final class BlockDefinitions {
                                 .equals(now.get(position).name()));
     }
 
-    private static List<Rate> rates(Catalog catalog, Table.Stored table) {
-        return catalog.table(table.id()).map(Catalog.Table::sampleRates).orElse(List.of());
+    private static boolean hasSample(Catalog catalog, Table.Stored table) {
+        return catalog.table(table.id())
+                .filter(known -> !known.sampleRates().isEmpty())
+                .isPresent();
     }
 
     private static void requireSame(String relation, boolean isSame) {
@@ -101,10 +102,10 @@ final class BlockDefinitions {
                             : table);
         }
 
-        /** A table that has lost its sample would be read from the source, which is ahead of the block's watermark. */
+        /** A table that has lost its last sample would be read from the source, which is ahead of the block's watermark. */
         private Table.Stored check(Table.Stored table) {
             if (readsSamples && first != null) {
-                requireSame(table.name(), rates(catalog, table).containsAll(rates(first, table)));
+                requireSame(table.name(), hasSample(catalog, table) || !hasSample(first, table));
             }
             return asFirstRead(table);
         }

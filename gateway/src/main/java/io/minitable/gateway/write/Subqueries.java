@@ -10,6 +10,7 @@ import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.fetch.BlockSnapshot;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -18,8 +19,10 @@ import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,7 @@ final class Subqueries implements AutoCloseable {
     private final IdentityHashMap<Relation, Scalar> values = new IdentityHashMap<>();
 
     private final IdentityHashMap<Relation, Relation> lists = new IdentityHashMap<>();
+    private final Map<Integer, List<@Nullable Object[]>> commonTables = new HashMap<>();
     private @Nullable BlockSnapshot snapshot;
     private long heldBytes;
     private long reservedBytes;
@@ -65,7 +69,7 @@ final class Subqueries implements AutoCloseable {
             };
             snapshot = context.pin(select(rows, expressions));
         }
-        return map(this::fix);
+        return map(expression -> fix(expression, false));
     }
 
     static boolean readsTable(Scalar expression) {
@@ -106,18 +110,22 @@ final class Subqueries implements AutoCloseable {
                 .toList();
     }
 
-    private Scalar fix(Scalar scalar) {
-        Scalar outer = scalar.map(this::fix);
+    private Scalar fix(Scalar scalar, boolean isNested) {
+        Scalar outer = scalar.map(operand -> fix(operand, isNested));
         if (!(outer instanceof Subquery subquery)) {
             return outer;
         }
         Relation relation = subquery.relation();
-        if (Trees.outerVariables(relation).isEmpty() && (isVolatile(relation) || keepsDigits(relation))) {
+        // Computed apart, it could disagree with the other uses of a common table.
+        boolean sharesRows = isNested && !CommonUse.allIn(relation).isEmpty();
+        if (!sharesRows
+                && Trees.outerVariables(relation).isEmpty()
+                && (isVolatile(relation) || keepsDigits(relation))) {
             try {
                 if (subquery.kind() != Scalar.SubqueryKind.ANY) {
                     return values.computeIfAbsent(relation, _ -> value(subquery));
                 } else if (isVolatile(relation) || mayDiffer(relation)) {
-                    return subquery.withRelation(lists.computeIfAbsent(relation, this::list));
+                    return subquery.withRelation(lists.computeIfAbsent(relation, _ -> held(relation, rows(relation))));
                 }
             } catch (MinitableException failure) {
                 // No row may need it. If one does, the error comes again.
@@ -126,11 +134,20 @@ final class Subqueries implements AutoCloseable {
                 }
             }
         }
-        return subquery.withRelation(fixInside(relation));
+        return subquery.withRelation(fixInside(Trees.rewrite(relation, this::drawOnce)));
     }
 
     private Relation fixInside(Relation relation) {
-        return relation.map(this::fixInside, this::fix);
+        return relation.map(this::fixInside, scalar -> fix(scalar, true));
+    }
+
+    /** Gives all the uses of a common table that draws values the same rows. */
+    private Relation drawOnce(Relation operator) {
+        return CommonUse.at(operator)
+                .filter(use -> isVolatile(use.rows())
+                        && Trees.outerVariables(use.rows()).isEmpty())
+                .map(use -> held(use.rows(), commonTables.computeIfAbsent(use.table(), _ -> rows(use.rows()))))
+                .orElse(operator);
     }
 
     private static boolean isVolatile(Relation relation) {
@@ -166,8 +183,7 @@ final class Subqueries implements AutoCloseable {
                 : new Scalar.Constant(row[0], subquery.type());
     }
 
-    private Relation list(Relation relation) {
-        List<@Nullable Object[]> rows = rows(relation);
+    private static Relation held(Relation relation, List<@Nullable Object[]> rows) {
         return new Relation.Scan(
                 new Table.Virtual("subquery", Plan.fields(relation.columns()), () -> rows), relation.columns(), null);
     }
