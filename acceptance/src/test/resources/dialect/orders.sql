@@ -12,3 +12,7 @@ select id, array(select id + k from generate_series(1, 4) k), array(select id * 
 select array_agg(c), max(n) from (select c, row_number() over () n from mixed m, regexp_split_to_table(t, '') c where id = 2) u
 select url, (select e from unnest(string_to_array(url, '.')) e limit 1), (select array_agg(e) from unnest(string_to_array(url, '/')) e) from docs d order by url
 select id, array(select unnest(string_to_array(t, ' ')) union all select 'last' union all select unnest(array[v, t])) from mixed m order by id
+select url, unnest(string_to_array(url, '/')) from docs d order by url
+select url, part from docs d, unnest(string_to_array(url, '.')) part order by url desc limit 50
+select distinct on (host) host, unnest(string_to_array(url, '/')) from docs d order by host, url desc
+select id, array_agg(k) from mixed m, unnest(array[3, 1, 2]) k group by id order by id

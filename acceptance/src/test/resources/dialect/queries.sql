@@ -351,3 +351,8 @@ select count(distinct (select max(code) from langs where code > t)) from mixed
 select id, x::date, x::timestamp, x::timestamptz, (x || ' Asia/Tokyo')::timestamptz, (x || ' PST')::timestamp from (select id, 'March ' || id % 28 + 1 || ', 2024 2:30 am' x from mixed m) t order by id
 select id, ('3/' || id % 28 + 1 || '/0044 BC')::date, (id % 12 || ':5 pm')::time, (id || '.5 days ago')::interval, ('P' || id || 'Y2DT3H')::interval, (id || '00000 hours -1 mon 1.5 ms')::interval, ('2024010' || id % 9 + 1)::timestamptz from mixed m order by id
 select count(*), sum(x), min(x), max(x), (select sum(y) from generate_series(3000, -0.125, -0.125) y) from generate_series(-0.25, 30000.1, 0.75) x
+select make_timestamptz(2024, 1, 1, 12, 0, 0, '+02:00'), make_timestamptz(2024, 1, 1, 12, 0, 0, '-0330'), make_timestamptz(2024, 1, 1, 12, 0, 0, 'UTC+2')
+select id, r = any (array[0.1, 3.25]), r <> all ('{0.1,100}'::numeric[]), r = any (array(select 0.1)), r = any ('{0.1}'), r in (0.1, 3.25), r in (0.1, n), r in (0.1, 7, n), r in (0.1), b in (9007199254740992, f), 16777217 + id - id in (16777216::real, 1) from mixed m order by id
+select lang, lang, count(*), grouping(lang) from docs d group by rollup (1, 2)
+select status + 1 a, status + 1 b, count(*) from docs d group by cube (a, b)
+select id, (d || ' 10:00:00.123456789')::timestamp from mixed m where d > '2000-01-01' order by id

@@ -46,3 +46,6 @@ select (mode() within group (order by coalesce(n, 0)))::text from mixed
 select (x + 1)::text from unnest(array[1, 0.5]) x
 select ntile(abs(s) + 1) over (order by id) from mixed
 select v::char(3) from mixed intersect select v::char(5) from mixed
+select case when count(*) > 1000000 then set_config('timezone', 'Asia/Tokyo', false) end from mixed
+select set_config('timezone', 'Asia/Tokyo', false) where false
+explain select set_config('timezone', 'Asia/Tokyo', false)

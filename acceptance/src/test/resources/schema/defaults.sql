@@ -26,3 +26,9 @@ set timezone = 'Asia/Tokyo'
 execute put (5)
 select count(distinct frozen), min(drawn), max(drawn) from ticks where id > 3
 drop table stamps, ticks
+
+-- A zone that is set in hours is shown in a form that means the same after AT TIME ZONE.
+set time zone -8
+select current_setting('timezone'), timestamptz '2024-01-01 00:00+00' at time zone current_setting('timezone')
+set time zone 5.5
+select current_setting('timezone'), timestamptz '2024-01-01 00:00+00' at time zone current_setting('timezone')

@@ -131,8 +131,7 @@ public final class KnownSettings {
     }
 
     private static String timeZone(String name) {
-        ZoneId zone = TimeZones.parse(name);
-        return zone instanceof ZoneOffset ? name : Regions.nameOf(zone);
+        return TimeZones.settingFor(name);
     }
 
     private static String dateStyle(String value) {

@@ -33,6 +33,7 @@ final class BindContext implements Typing.Session {
     private final Variables variables = new Variables();
     private final Typing typing = new Typing(this);
     private final Budget budget = new Budget();
+private final Effects effects = new Effects();
     private final Relations relations = new Relations(this);
     private final Map<Variable, List<Variable>> primaryKeys = new HashMap<>();
 
@@ -62,7 +63,9 @@ final class BindContext implements Typing.Session {
         return relations;
     }
 
-    Budget budget() {
+    Effects effects() { return effects; }
+
+Budget budget() {
         return budget;
     }
 

@@ -14,6 +14,16 @@ public final class Binder {
 
     public static BoundQuery bindQuery(Query query, Namespace namespace, Parameters parameters) {
         BindContext context = new BindContext(namespace, parameters);
+        context.effects().allowIn(query);
+        return bind(query, context);
+    }
+
+    /** Binding it changes no setting. */
+    public static BoundQuery bindToExplain(Query query, Namespace namespace, Parameters parameters) {
+        return bind(query, new BindContext(namespace, parameters));
+    }
+
+    private static BoundQuery bind(Query query, BindContext context) {
         Output output = new QueryBinder(context).bind(query, Scope.EMPTY);
         Relation relation = output.mapValues(context::forClient).project(context);
         return new BoundQuery(relation, context.parameterTypes(), context.variables());

@@ -74,8 +74,8 @@ final class CallBinder {
                     ? Builtins.undefined(call.name().toString(), Typing.kinds(expressions.bindAll(call.arguments())))
                     : Failures.wrongKind(call.name() + " is not an aggregate or window function");
         }
-        String name = call.name().name();
-        if (name.matches("_pg_truetyp(id|mod)")
+        context.effects().check(call);
+String name = call.name().name(); if (name.matches("_pg_truetyp(id|mod)")
                 && call.arguments().size() == 2
                 && call.arguments().getFirst() instanceof Star(String attributes)
                 && attributes != null) {

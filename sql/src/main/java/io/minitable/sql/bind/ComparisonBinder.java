@@ -1,5 +1,7 @@
 package io.minitable.sql.bind;
 
+import java.util.Collections;
+import java.util.Set;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.LongLists;
@@ -28,7 +30,10 @@ import java.util.stream.Stream;
 
 /** Binds comparisons of values and of rows, {@code IN}, {@code ANY} and {@code ALL}. */
 final class ComparisonBinder {
-    private final BindContext context;
+    /** Values that differ can be equal once they have one of these types. */
+private static final Set<PgType> LOSSY = Set.of(PgType.BPCHAR, PgType.FLOAT4, PgType.FLOAT8);
+
+private final BindContext context;
     private final Typing typing;
     private final ExpressionBinder expressions;
 
@@ -109,16 +114,14 @@ final class ComparisonBinder {
                                     .toList()));
         }
         List<Scalar> candidates = expressions.bindAll(list.candidates());
-        return Typing.kinds(Trees.append(candidates, value.getFirst())).contains(PgType.BPCHAR)
-                ? amongPadded(value.getFirst(), candidates)
-                : among(value.getFirst(), candidates);
+        return Collections.disjoint(Typing.kinds(Trees.append(candidates, value.getFirst())), LOSSY) ? among(value.getFirst(), candidates) : amongLossy(value.getFirst(), candidates);
     }
 
     /**
-     * Whether trailing spaces count depends on the types of each pair. PostgreSQL gives one type to the candidates that use no
+     * Whether trailing spaces or last digits count depends on the types of each pair. PostgreSQL gives one type to the candidates that use no
      * column, if there are several, and compares the others one by one.
      */
-    private Scalar amongPadded(Scalar value, List<Scalar> candidates) {
+    private Scalar amongLossy(Scalar value, List<Scalar> candidates) {
         List<Scalar> listed = new ArrayList<>(List.of(value));
         List<Scalar> tests = new ArrayList<>();
         for (Scalar candidate : candidates) {
@@ -185,10 +188,9 @@ final class ComparisonBinder {
 
     private Scalar equalsAny(Scalar value, Scalar array) {
         List<PgType> kinds = List.of(value.type().kind(), array.type().kind().element());
-        if (!kinds.contains(PgType.BPCHAR) || Coercions.commonKind(kinds).isEmpty()) {
-            return typing.call("equals any", value, array);
-        }
-        PgType common = Comparisons.ignoresPadding(kinds) ? PgType.BPCHAR : PgType.TEXT;
+        if (Collections.disjoint(kinds, LOSSY) || Coercions.commonKind(kinds).isEmpty()) { return typing.call("equals any", value, array); }
+        PgType common = Comparisons.ignoresPadding(kinds) ? PgType.BPCHAR
+                : Comparisons.unify(typing, "=", List.of(value, BindContext.unknownYet(array.type().element()))).getFirst().type().kind();
         return typing.call("equals any", typing.convert(value, common), typing.convert(array, common.array()));
     }
 

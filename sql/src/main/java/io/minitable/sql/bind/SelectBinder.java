@@ -62,6 +62,7 @@ final class SelectBinder {
                 written.add(Map.entry(item.value(), items.getLast().value()));
             }
         }
+        if (select.groupBy().stream().anyMatch(Grouping.class::isInstance)) { separateGroupedTwins(); }
         filter(expressions.condition("WHERE", select.where()));
         Budget.checkColumns(orderBy.size() + select.distinctOn().size());
         order = orderBy.stream()
@@ -72,6 +73,10 @@ final class SelectBinder {
                 .toList();
         group();
         lift(Scalar.Window.class::isInstance, Relation.Windowing::new);
+        if (unnestsLast()) {
+            keepFirstOfEach();
+            distinctOn = List.of();
+        }
         lift(ArrayFunctions::returnsSet, Relation.Unnest::new);
         if (select.distinct()) {
             distinct();
@@ -84,6 +89,44 @@ final class SelectBinder {
         return new Ordered(new Output(relation, items), order);
     }
 
+    /** PostgreSQL makes the rows of a set after it has sorted, unless it sorts by them, and so after {@code DISTINCT ON}. */
+    private boolean unnestsLast() {
+        Predicate<Scalar> hasSet = value -> Scalars.contains(value, ArrayFunctions::returnsSet);
+        return !distinctOn.isEmpty() && !order.isEmpty() && results().anyMatch(hasSet)
+                && Stream.concat(distinctOn.stream(), order.stream().map(SortKey::value)).noneMatch(hasSet);
+    }
+
+    /** Equal items that a grouping set names by their places or aliases are separate keys, and so must differ. */
+    private void separateGroupedTwins() {
+        List<Scalar> named = new ArrayList<>();
+        select.groupBy().stream().flatMap(SelectBinder::leaves).map(this::placeOf).filter(place -> place >= 0).distinct().sorted().forEach(place -> {
+            Scalar value = items.get(place).value();
+            while (named.contains(value)) {
+                value = context.typing().call("coalesce", value);
+            }
+            named.add(value);
+            items.set(place, items.get(place).withValue(value));
+        });
+    }
+
+    private static Stream<Expression> leaves(Expression key) {
+        return switch (key) {
+            case Row row -> row.fields().stream().flatMap(SelectBinder::leaves);
+            case Grouping grouping -> grouping.items().stream().flatMap(SelectBinder::leaves);
+            default -> Stream.of(key);
+        };
+    }
+
+    /** The index of the item that a key of {@code GROUP BY} names, or -1. */
+    private int placeOf(Expression key) {
+        return switch (key) {
+            case Literal literal -> index("GROUP BY", literal);
+            case ColumnName(List<String> parts) when parts.size() == 1 && Scope.find(scope.columns(), parts.getFirst()).isEmpty() ->
+                items.stream().map(Named::name).toList().indexOf(parts.getFirst());
+            default -> -1;
+        };
+    }
+
     private void filter(Scalar condition) {
         relation = Draws.filtered(context, relation, condition);
     }
@@ -93,7 +136,7 @@ final class SelectBinder {
         return context.typing()
                 .resolved(
                         switch (expression) {
-                            case Literal literal -> position(clause, literal);
+                            case Literal literal -> items.get(index(clause, literal)).value();
                             case ColumnName(List<String> parts)
                             when parts.size() == 1
                                     && !(clause.equals("GROUP BY")
@@ -118,7 +161,7 @@ final class SelectBinder {
                         });
     }
 
-    private Scalar position(String clause, Literal literal) {
+    private int index(String clause, Literal literal) {
         if (literal.kind() != LiteralKind.NUMBER || !literal.text().matches("-?[0-9]{1,9}")) {
             throw Errors.syntax("non-integer constant in " + clause);
         }
@@ -126,7 +169,7 @@ final class SelectBinder {
         if (position < 1 || position > items.size()) {
             throw Failures.invalidReference(clause + " position " + position + " is not in select list");
         }
-        return items.get(position - 1).value();
+        return position - 1;
     }
 
     private Stream<Scalar> results() {

@@ -34,8 +34,10 @@ import java.util.stream.Stream;
  * <pre>
  * SELECT array_agg(e) FROM t, unnest(a) e  →  SELECT array_agg(e ORDER BY t's row, n) FROM t, unnest(a) WITH ORDINALITY u (e, n)
  * </pre>
+ *
+ * @param ofEverySet also of the other sets, whose order DuckDB keeps until it groups or sorts
  */
-record KeepElementOrder(Variables variables) {
+record KeepElementOrder(Variables variables, boolean ofEverySet) {
     /** The same rows, with more columns to sort them by. */
     private record Placed(Relation rows, List<SortKey> order) {
         Relation sorted() {
@@ -44,12 +46,10 @@ record KeepElementOrder(Variables variables) {
     }
 
     Relation apply(Relation query) {
-        if (!Trees.contains(query, KeepElementOrder::isLateralSet)) {
+        if (!Trees.contains(query, Unnest.class::isInstance)) {
             return query;
         }
-        return listed(Trees.rewrite(
-                query,
-                operator -> inOrder(operator.map(input -> input, scalar -> Trees.replace(scalar, this::inOrder)))));
+        return listed(Widening.hidden(query, Trees.rewrite(query, operator -> inOrder(operator.map(input -> input, scalar -> Trees.replace(scalar, this::inOrder))))));
     }
 
     private Scalar inOrder(Scalar part) {
@@ -66,11 +66,17 @@ record KeepElementOrder(Variables variables) {
     }
 
     private Relation inOrder(Relation operator) {
+        var everySet = new KeepElementOrder(variables, true);
+        if (operator instanceof Sort sort) {
+            return everySet.placed(sort.input())
+                    .<Relation>map(found -> new Sort(found.rows, Stream.concat(sort.keys().stream(), found.order.stream()).toList()))
+                    .orElse(sort);
+        }
         boolean takesRowsAsTheyCome =
                 operator instanceof Limit || operator.scalars().stream().anyMatch(KeepElementOrder::isUnordered);
         return Optional.of(operator)
                 .filter(_ -> takesRowsAsTheyCome)
-                .flatMap(_ -> placed(operator.inputs().getFirst()))
+                .flatMap(_ -> (operator instanceof Limit ? this : everySet).placed(operator.inputs().getFirst()))
                 .map(found -> Widening.hidden(
                         operator,
                         operator.map(
@@ -100,8 +106,8 @@ record KeepElementOrder(Variables variables) {
             case Unnest unnest
             when isLateralSet(unnest) && unnest.scalars().stream().noneMatch(Scalars::isVolatile) ->
                 Optional.of(withPositions(unnest));
-            case Filter filter ->
-                placed(filter.input())
+            case Unnest unnest when ofEverySet && !isLateralSet(unnest) -> Optional.of(placed(unnest.input()).isPresent() && unnest.scalars().stream().noneMatch(Scalars::isVolatile) ? withPositions(unnest) : asTheyCome(unnest));
+            case Filter filter -> placed(filter.input())
                         .map(found -> new Placed(new Filter(found.rows, filter.condition()), found.order));
             case Project project ->
                 placed(project.input()).map(found -> {
@@ -176,10 +182,12 @@ record KeepElementOrder(Variables variables) {
     }
 
     private Placed numbered(Relation rows) {
-        return placed(rows).orElseGet(() -> {
-            Binding number = Widening.rowNumber(variables);
-            return new Placed(new Windowing(rows, List.of(number)), List.of(ascending(number.variable())));
-        });
+        return placed(rows).orElseGet(() -> asTheyCome(rows));
+    }
+
+    private Placed asTheyCome(Relation rows) {
+        Binding number = Widening.rowNumber(variables);
+        return new Placed(new Windowing(rows, List.of(number)), List.of(ascending(number.variable())));
     }
 
     private static SortKey ascending(Variable column) {

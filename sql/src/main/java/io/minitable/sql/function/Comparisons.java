@@ -63,9 +63,9 @@ public final class Comparisons {
         } else if (Coercions.isString(bare.kind()) && !bare.is(PgType.CHAR) && computed.size() == 1) {
             return bare;
         }
-        // PostgreSQL compares a real with any other number as doubles, but converts a list of candidates to real.
+        // PostgreSQL compares a real with any other number as doubles.
         boolean mixed = kinds.stream().anyMatch(kind -> kind != PgType.FLOAT4 && kind != PgType.UNKNOWN);
-        return common == PgType.FLOAT4 && mixed && operands.size() == 2
+        return common == PgType.FLOAT4 && mixed
                 ? SqlType.DOUBLE
                 : typing.commonType(operator, operands);
     }

@@ -59,17 +59,14 @@ public final class LongLists {
             if (column.isEmpty()) {
                 return Optional.empty();
             }
-            SqlType common = Comparisons.type(typing, "=", column);
-            // Rows are compared pair by pair, and a real with any other number as doubles.
-            boolean isMixed = column.stream()
-                    .anyMatch(each ->
-                            !each.type().is(PgType.FLOAT4) && !each.type().is(PgType.UNKNOWN));
-            SqlType type = common.is(PgType.FLOAT4) && isMixed ? SqlType.DOUBLE : common;
+            SqlType type = Comparisons.type(typing, "=", column);
+            // Rows are compared pair by pair, so a literal beside a real is one, whatever the other candidates are.
+            SqlType literal = row.get(index).type().is(PgType.FLOAT4) ? row.get(index).type() : type;
             Optional<Constant> array = arrayOf(
                     column.stream()
                             .skip(1)
                             .map(each -> typing.convert(
-                                    each.type().is(PgType.UNKNOWN) ? typing.convert(each, common) : each, type))
+                                    each.type().is(PgType.UNKNOWN) ? typing.convert(each, literal) : each, type))
                             .toList(),
                     type);
             if (array.isEmpty()) {

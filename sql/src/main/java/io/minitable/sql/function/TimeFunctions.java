@@ -1,5 +1,7 @@
 package io.minitable.sql.function;
 
+import io.minitable.sql.value.TextValues;
+import java.time.Instant;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.engine.function.JavaFunction;
@@ -209,7 +211,18 @@ final class TimeFunctions {
         registry.expand(
                 "make_timestamptz(int4, int4, int4, int4, int4, float8, text) timestamptz",
                 (typing, arguments) -> typing.call(
-                        "timezone", arguments.getLast(), typing.call("make_timestamp", arguments.subList(0, 6))));
+                        "timezone", asInLiteral(typing, arguments.getLast()), typing.call("make_timestamp", arguments.subList(0, 6))));
+    }
+
+    /** An offset lies east of Greenwich here, as it does in a literal, and unlike after {@code AT TIME ZONE}. */
+    private static Scalar asInLiteral(Typing typing, Scalar zone) {
+        if (!(zone instanceof Constant(String name, var _)) || !name.matches("[-+0-9].*")) {
+            return zone;
+        } else if (Character.isDigit(name.charAt(0))) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error("a numeric time zone must start with - or +");
+        }
+        var midnight = (Instant) TextValues.parse(PgType.TIMESTAMPTZ, "1970-01-01 00:00" + name, typing.zone());
+        return new Constant(new Interval(0, 0, -Micros.of(midnight)), SqlType.INTERVAL);
     }
 
     /** Half a microsecond goes to the even one. */

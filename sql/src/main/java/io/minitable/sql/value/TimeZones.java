@@ -53,6 +53,20 @@ public final class TimeZones {
         return ZoneOffset.ofTotalSeconds(minutes * 60);
     }
 
+    /** The setting as it is shown. Hours east of Greenwich are given in POSIX's form, in which they mean the same everywhere. */
+    public static String settingFor(String name) {
+        ZoneId zone = parse(name);
+        if (!(zone instanceof ZoneOffset offset)) {
+            return Regions.nameOf(zone);
+        }
+        return HOURS.matcher(name.trim()).matches()
+                ? "<" + shown(offset.getTotalSeconds(), '+') + ">" + shown(-offset.getTotalSeconds(), '-') : name;
+    }
+
+    private static String shown(int seconds, char signOfZero) {
+        return seconds == 0 ? signOfZero + "00" : ZoneOffset.ofTotalSeconds(seconds).getId().replaceFirst("^(...):00$", "$1");
+    }
+
     /** Reads a zone inside a value or after AT TIME ZONE, where CET is an offset with no summer. */
     public static ZoneId parseInValue(String name) {
         Integer minutes = ABBREVIATION_MINUTES.get(name.trim().toLowerCase(Locale.ROOT));
