@@ -1,5 +1,5 @@
 -- PostgreSQL answers each line. Minitable could not give the same answer, and must refuse with 0A000.
-select (stddev(n / 3) + 1)::text from mixed
+select (stddev(distinct n / 3) + 1)::text from mixed
 select t ~ v from mixed
 select t ~ '(a)\1' from mixed
 select t ~ 'a(?=b)' from mixed

@@ -1,10 +1,7 @@
 package io.minitable.gateway.settings;
 
 import io.minitable.core.Rate;
-import io.minitable.engine.function.Regions;
 import io.minitable.sql.value.TimeZones;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -34,7 +34,7 @@ public final class Queries {
         explain.options().forEach(Queries::requireSupported);
         boolean analyzes =
                 TextValues.parseBoolean(String.join(",", explain.options().getOrDefault("analyze", List.of("off"))));
-BoundQuery bound = Binder.bindToExplain(query, context.namespace(), parameters);
+        BoundQuery bound = Binder.bindToExplain(query, context.namespace(), parameters);
         return new Plan(bound.parameterTypes(), Plan.textFields("QUERY PLAN"), () -> {
             List<String> lines = new ArrayList<>(context.services().queries().explain(bound, context.queryContext()));
             if (analyzes) {

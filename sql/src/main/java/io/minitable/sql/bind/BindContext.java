@@ -33,7 +33,7 @@ final class BindContext implements Typing.Session {
     private final Variables variables = new Variables();
     private final Typing typing = new Typing(this);
     private final Budget budget = new Budget();
-private final Effects effects = new Effects();
+    private final Effects effects = new Effects();
     private final Relations relations = new Relations(this);
     private final Map<Variable, List<Variable>> primaryKeys = new HashMap<>();
 
@@ -63,9 +63,11 @@ private final Effects effects = new Effects();
         return relations;
     }
 
-    Effects effects() { return effects; }
+    Effects effects() {
+        return effects;
+    }
 
-Budget budget() {
+    Budget budget() {
         return budget;
     }
 

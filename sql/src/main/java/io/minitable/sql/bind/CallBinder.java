@@ -75,7 +75,8 @@ final class CallBinder {
                     : Failures.wrongKind(call.name() + " is not an aggregate or window function");
         }
         context.effects().check(call);
-String name = call.name().name(); if (name.matches("_pg_truetyp(id|mod)")
+        String name = call.name().name();
+        if (name.matches("_pg_truetyp(id|mod)")
                 && call.arguments().size() == 2
                 && call.arguments().getFirst() instanceof Star(String attributes)
                 && attributes != null) {

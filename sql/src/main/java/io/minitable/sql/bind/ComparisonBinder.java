@@ -1,7 +1,5 @@
 package io.minitable.sql.bind;
 
-import java.util.Collections;
-import java.util.Set;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.LongLists;
@@ -23,7 +21,9 @@ import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,9 +31,9 @@ import java.util.stream.Stream;
 /** Binds comparisons of values and of rows, {@code IN}, {@code ANY} and {@code ALL}. */
 final class ComparisonBinder {
     /** Values that differ can be equal once they have one of these types. */
-private static final Set<PgType> LOSSY = Set.of(PgType.BPCHAR, PgType.FLOAT4, PgType.FLOAT8);
+    private static final Set<PgType> LOSSY = Set.of(PgType.BPCHAR, PgType.FLOAT4, PgType.FLOAT8);
 
-private final BindContext context;
+    private final BindContext context;
     private final Typing typing;
     private final ExpressionBinder expressions;
 
@@ -114,7 +114,9 @@ private final BindContext context;
                                     .toList()));
         }
         List<Scalar> candidates = expressions.bindAll(list.candidates());
-        return Collections.disjoint(Typing.kinds(Trees.append(candidates, value.getFirst())), LOSSY) ? among(value.getFirst(), candidates) : amongLossy(value.getFirst(), candidates);
+        return Collections.disjoint(Typing.kinds(Trees.append(candidates, value.getFirst())), LOSSY)
+                ? among(value.getFirst(), candidates)
+                : amongLossy(value.getFirst(), candidates);
     }
 
     /**
@@ -188,9 +190,20 @@ private final BindContext context;
 
     private Scalar equalsAny(Scalar value, Scalar array) {
         List<PgType> kinds = List.of(value.type().kind(), array.type().kind().element());
-        if (Collections.disjoint(kinds, LOSSY) || Coercions.commonKind(kinds).isEmpty()) { return typing.call("equals any", value, array); }
-        PgType common = Comparisons.ignoresPadding(kinds) ? PgType.BPCHAR
-                : Comparisons.unify(typing, "=", List.of(value, BindContext.unknownYet(array.type().element()))).getFirst().type().kind();
+        if (Collections.disjoint(kinds, LOSSY) || Coercions.commonKind(kinds).isEmpty()) {
+            return typing.call("equals any", value, array);
+        }
+        PgType common = Comparisons.ignoresPadding(kinds)
+                ? PgType.BPCHAR
+                : Comparisons.unify(
+                                typing,
+                                "=",
+                                List.of(
+                                        value,
+                                        BindContext.unknownYet(array.type().element())))
+                        .getFirst()
+                        .type()
+                        .kind();
         return typing.call("equals any", typing.convert(value, common), typing.convert(array, common.array()));
     }
 

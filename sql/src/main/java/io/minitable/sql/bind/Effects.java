@@ -15,35 +15,46 @@ final class Effects {
 
     /** For a query that will be run. */
     void allowIn(Query query) {
-        if (!(query.body() instanceof Query.Select select) || query.limit() != null || query.offset() != null || select.having() != null) {
+        if (!(query.body() instanceof Query.Select select)
+                || query.limit() != null
+                || query.offset() != null
+                || select.having() != null) {
             return;
         }
-        if (select.from().isEmpty() ? select.where() == null : select.from().stream().allMatch(Effects::isOfSettings)) {
+        if (select.from().isEmpty()
+                ? select.where() == null
+                : select.from().stream().allMatch(Effects::isOfSettings)) {
             select.items().forEach(item -> allowIn(item.value()));
         }
     }
 
     /** Tools ask there whether the server has the setting, which the call finds out too. */
     private static boolean isOfSettings(FromItem item) {
-        return item instanceof FromItem.Aliased aliased ? isOfSettings(aliased.item())
-                : item instanceof FromItem.TableName table && table.name().name().equals("pg_settings");
+        return item instanceof FromItem.Aliased aliased
+                ? isOfSettings(aliased.item())
+                : item instanceof FromItem.TableName table
+                        && table.name().name().equals("pg_settings");
     }
 
     private void allowIn(Expression expression) {
         switch (expression) {
-            case Call call when !call.name().name().equals("coalesce") && call.filter() == null -> {
+            case Call call
+            when !call.name().name().equals("coalesce") && call.filter() == null -> {
                 reached.add(call);
                 call.arguments().forEach(this::allowIn);
             }
             case Expression.Cast cast -> allowIn(cast.value());
-            case Expression.Operator operator when !operator.name().matches("and|or") -> operator.operands().forEach(this::allowIn);
+            case Expression.Operator operator
+            when !operator.name().matches("and|or") -> operator.operands().forEach(this::allowIn);
             default -> {}
         }
     }
 
     void check(Call call) {
         if (call.name().name().equals("set_config") && !reached.contains(call)) {
-            throw Errors.unsupported("set_config under a condition, beside a table or in EXPLAIN", "Call it in a SELECT of its own, or use SET.");
+            throw Errors.unsupported(
+                    "set_config under a condition, beside a table or in EXPLAIN",
+                    "Call it in a SELECT of its own, or use SET.");
         }
     }
 }

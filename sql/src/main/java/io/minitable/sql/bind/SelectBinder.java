@@ -62,7 +62,9 @@ final class SelectBinder {
                 written.add(Map.entry(item.value(), items.getLast().value()));
             }
         }
-        if (select.groupBy().stream().anyMatch(Grouping.class::isInstance)) { separateGroupedTwins(); }
+        if (select.groupBy().stream().anyMatch(Grouping.class::isInstance)) {
+            separateGroupedTwins();
+        }
         filter(expressions.condition("WHERE", select.where()));
         Budget.checkColumns(orderBy.size() + select.distinctOn().size());
         order = orderBy.stream()
@@ -92,21 +94,30 @@ final class SelectBinder {
     /** PostgreSQL makes the rows of a set after it has sorted, unless it sorts by them, and so after {@code DISTINCT ON}. */
     private boolean unnestsLast() {
         Predicate<Scalar> hasSet = value -> Scalars.contains(value, ArrayFunctions::returnsSet);
-        return !distinctOn.isEmpty() && !order.isEmpty() && results().anyMatch(hasSet)
-                && Stream.concat(distinctOn.stream(), order.stream().map(SortKey::value)).noneMatch(hasSet);
+        return !distinctOn.isEmpty()
+                && !order.isEmpty()
+                && results().anyMatch(hasSet)
+                && Stream.concat(distinctOn.stream(), order.stream().map(SortKey::value))
+                        .noneMatch(hasSet);
     }
 
     /** Equal items that a grouping set names by their places or aliases are separate keys, and so must differ. */
     private void separateGroupedTwins() {
         List<Scalar> named = new ArrayList<>();
-        select.groupBy().stream().flatMap(SelectBinder::leaves).map(this::placeOf).filter(place -> place >= 0).distinct().sorted().forEach(place -> {
-            Scalar value = items.get(place).value();
-            while (named.contains(value)) {
-                value = context.typing().call("coalesce", value);
-            }
-            named.add(value);
-            items.set(place, items.get(place).withValue(value));
-        });
+        select.groupBy().stream()
+                .flatMap(SelectBinder::leaves)
+                .map(this::placeOf)
+                .filter(place -> place >= 0)
+                .distinct()
+                .sorted()
+                .forEach(place -> {
+                    Scalar value = items.get(place).value();
+                    while (named.contains(value)) {
+                        value = context.typing().call("coalesce", value);
+                    }
+                    named.add(value);
+                    items.set(place, items.get(place).withValue(value));
+                });
     }
 
     private static Stream<Expression> leaves(Expression key) {
@@ -121,7 +132,9 @@ final class SelectBinder {
     private int placeOf(Expression key) {
         return switch (key) {
             case Literal literal -> index("GROUP BY", literal);
-            case ColumnName(List<String> parts) when parts.size() == 1 && Scope.find(scope.columns(), parts.getFirst()).isEmpty() ->
+            case ColumnName(List<String> parts)
+            when parts.size() == 1
+                    && Scope.find(scope.columns(), parts.getFirst()).isEmpty() ->
                 items.stream().map(Named::name).toList().indexOf(parts.getFirst());
             default -> -1;
         };
@@ -136,7 +149,8 @@ final class SelectBinder {
         return context.typing()
                 .resolved(
                         switch (expression) {
-                            case Literal literal -> items.get(index(clause, literal)).value();
+                            case Literal literal ->
+                                items.get(index(clause, literal)).value();
                             case ColumnName(List<String> parts)
                             when parts.size() == 1
                                     && !(clause.equals("GROUP BY")

@@ -49,7 +49,12 @@ record KeepElementOrder(Variables variables, boolean ofEverySet) {
         if (!Trees.contains(query, Unnest.class::isInstance)) {
             return query;
         }
-        return listed(Widening.hidden(query, Trees.rewrite(query, operator -> inOrder(operator.map(input -> input, scalar -> Trees.replace(scalar, this::inOrder))))));
+        return listed(Widening.hidden(
+                query,
+                Trees.rewrite(
+                        query,
+                        operator -> inOrder(
+                                operator.map(input -> input, scalar -> Trees.replace(scalar, this::inOrder))))));
     }
 
     private Scalar inOrder(Scalar part) {
@@ -69,14 +74,18 @@ record KeepElementOrder(Variables variables, boolean ofEverySet) {
         var everySet = new KeepElementOrder(variables, true);
         if (operator instanceof Sort sort) {
             return everySet.placed(sort.input())
-                    .<Relation>map(found -> new Sort(found.rows, Stream.concat(sort.keys().stream(), found.order.stream()).toList()))
+                    .<Relation>map(found -> new Sort(
+                            found.rows,
+                            Stream.concat(sort.keys().stream(), found.order.stream())
+                                    .toList()))
                     .orElse(sort);
         }
         boolean takesRowsAsTheyCome =
                 operator instanceof Limit || operator.scalars().stream().anyMatch(KeepElementOrder::isUnordered);
         return Optional.of(operator)
                 .filter(_ -> takesRowsAsTheyCome)
-                .flatMap(_ -> (operator instanceof Limit ? this : everySet).placed(operator.inputs().getFirst()))
+                .flatMap(_ -> (operator instanceof Limit ? this : everySet)
+                        .placed(operator.inputs().getFirst()))
                 .map(found -> Widening.hidden(
                         operator,
                         operator.map(
@@ -106,8 +115,15 @@ record KeepElementOrder(Variables variables, boolean ofEverySet) {
             case Unnest unnest
             when isLateralSet(unnest) && unnest.scalars().stream().noneMatch(Scalars::isVolatile) ->
                 Optional.of(withPositions(unnest));
-            case Unnest unnest when ofEverySet && !isLateralSet(unnest) -> Optional.of(placed(unnest.input()).isPresent() && unnest.scalars().stream().noneMatch(Scalars::isVolatile) ? withPositions(unnest) : asTheyCome(unnest));
-            case Filter filter -> placed(filter.input())
+            case Unnest unnest
+            when ofEverySet && !isLateralSet(unnest) ->
+                Optional.of(
+                        placed(unnest.input()).isPresent()
+                                        && unnest.scalars().stream().noneMatch(Scalars::isVolatile)
+                                ? withPositions(unnest)
+                                : asTheyCome(unnest));
+            case Filter filter ->
+                placed(filter.input())
                         .map(found -> new Placed(new Filter(found.rows, filter.condition()), found.order));
             case Project project ->
                 placed(project.input()).map(found -> {

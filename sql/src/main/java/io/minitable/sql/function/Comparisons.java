@@ -65,9 +65,7 @@ public final class Comparisons {
         }
         // PostgreSQL compares a real with any other number as doubles.
         boolean mixed = kinds.stream().anyMatch(kind -> kind != PgType.FLOAT4 && kind != PgType.UNKNOWN);
-        return common == PgType.FLOAT4 && mixed
-                ? SqlType.DOUBLE
-                : typing.commonType(operator, operands);
+        return common == PgType.FLOAT4 && mixed ? SqlType.DOUBLE : typing.commonType(operator, operands);
     }
 
     private static boolean fits(Scalar operand, SqlType integer) {

@@ -61,7 +61,8 @@ public final class LongLists {
             }
             SqlType type = Comparisons.type(typing, "=", column);
             // Rows are compared pair by pair, so a literal beside a real is one, whatever the other candidates are.
-            SqlType literal = row.get(index).type().is(PgType.FLOAT4) ? row.get(index).type() : type;
+            SqlType literal =
+                    row.get(index).type().is(PgType.FLOAT4) ? row.get(index).type() : type;
             Optional<Constant> array = arrayOf(
                     column.stream()
                             .skip(1)

@@ -1,7 +1,5 @@
 package io.minitable.sql.function;
 
-import io.minitable.sql.value.TextValues;
-import java.time.Instant;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.engine.function.JavaFunction;
@@ -11,6 +9,8 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
+import io.minitable.sql.value.TextValues;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -211,7 +211,9 @@ final class TimeFunctions {
         registry.expand(
                 "make_timestamptz(int4, int4, int4, int4, int4, float8, text) timestamptz",
                 (typing, arguments) -> typing.call(
-                        "timezone", asInLiteral(typing, arguments.getLast()), typing.call("make_timestamp", arguments.subList(0, 6))));
+                        "timezone",
+                        asInLiteral(typing, arguments.getLast()),
+                        typing.call("make_timestamp", arguments.subList(0, 6))));
     }
 
     /** An offset lies east of Greenwich here, as it does in a literal, and unlike after {@code AT TIME ZONE}. */

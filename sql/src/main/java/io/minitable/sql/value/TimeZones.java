@@ -60,11 +60,14 @@ public final class TimeZones {
             return Regions.nameOf(zone);
         }
         return HOURS.matcher(name.trim()).matches()
-                ? "<" + shown(offset.getTotalSeconds(), '+') + ">" + shown(-offset.getTotalSeconds(), '-') : name;
+                ? "<" + shown(offset.getTotalSeconds(), '+') + ">" + shown(-offset.getTotalSeconds(), '-')
+                : name;
     }
 
     private static String shown(int seconds, char signOfZero) {
-        return seconds == 0 ? signOfZero + "00" : ZoneOffset.ofTotalSeconds(seconds).getId().replaceFirst("^(...):00$", "$1");
+        return seconds == 0
+                ? signOfZero + "00"
+                : ZoneOffset.ofTotalSeconds(seconds).getId().replaceFirst("^(...):00$", "$1");
     }
 
     /** Reads a zone inside a value or after AT TIME ZONE, where CET is an offset with no summer. */
