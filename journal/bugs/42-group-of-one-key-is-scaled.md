@@ -17,4 +17,4 @@ its groups to the gateway, since the check needs them. That was not measured.
 **Left.** A unique column outside the key is scaled, with the notice about few rows. No fix exists: each row in a group of its own, and one sampled row from each group of a few, are the same sample.
 Refusing both would refuse every listing of thin groups. A window's check counts rows, so copies of a row hide from it.
 
-**Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before.
+**Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before. `MisleadingEstimatesTest.aGroupByAUniqueColumn` is expected to fail.

@@ -114,8 +114,8 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     private Answer openSamples(PreparedQuery query, QueryContext context) {
         // This may wait for tablets to be scanned, so it comes before the watermark starts to age.
-        Map<StoredColumn, ColumnTail> tails =
-                tailFetcher.fetch(query.estimates().inquiry().columns(), context.cancellation());
+        Map<StoredColumn, ColumnTail> tails = tailFetcher.fetch(
+                query.estimates().inquiry().columns(), context.fixedWatermark(), context.cancellation());
         var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
         return new SampleAttempts(admission, query.origins().largestRate(), choice, context, retries)
                 .run(view -> readAtOneTime(query, tails, view, choice, context));

@@ -4,6 +4,7 @@ import io.minitable.engine.query.Requester;
 import io.minitable.sql.fetch.BlockSnapshot;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Trace;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ public record QueryContext(
             Requester requester,
             Cancellation cancellation) {
         this(settings, pin, snapshot, seen, requester, cancellation, Trace.NONE);
+    }
+
+    /** The watermark that {@code read_at} or the block's first read has fixed. */
+    OptionalLong fixedWatermark() {
+        return settings.readAt().isPresent() || pin == null ? settings.readAt() : pin.watermark();
     }
 
     QueryContext readingFrom(BlockSnapshot source) {

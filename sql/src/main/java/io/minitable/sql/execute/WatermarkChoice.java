@@ -75,10 +75,8 @@ final class WatermarkChoice {
         return wait.compareTo(NEGLIGIBLE_WAIT) < 0 ? before : choose(earlier);
     }
 
-    /** The watermark that {@code read_at} or the block's first read has fixed. */
     OptionalLong fixed() {
-        WatermarkPin pin = context.pin();
-        return settings.readAt().isPresent() || pin == null ? settings.readAt() : pin.watermark();
+        return context.fixedWatermark();
     }
 
     /** The watermarks as they are now, once they are beyond doubt. Fails with 55000 unless each table has a ready sample that is large enough. */

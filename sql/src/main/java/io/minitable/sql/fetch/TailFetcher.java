@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,15 +75,21 @@ public final class TailFetcher {
         this.controllers = new ControllerChannel(environment, cluster);
     }
 
-    /** Blocks. A column is left out if some key range has no tail of it, or only an old one. */
-    public Map<StoredColumn, ColumnTail> fetch(List<StoredColumn> columns, Cancellation cancellation) {
+    /**
+     * Blocks. A column is left out if some key range has no tail of it, or only an old one, or if the query's watermark is
+     * fixed and the column may have lost an outlier since.
+     */
+    public Map<StoredColumn, ColumnTail> fetch(
+            List<StoredColumn> columns, OptionalLong fixedWatermark, Cancellation cancellation) {
         Map<StoredColumn, ColumnTail> tails = new HashMap<>();
         long askedNanos = System.nanoTime();
-        columns.forEach(column -> fetch(column, askedNanos, cancellation).ifPresent(tail -> tails.put(column, tail)));
+        columns.forEach(column -> fetch(column, askedNanos, cancellation)
+                .filter(pieces -> pieces.hasOutliersOf(fixedWatermark.orElse(Long.MAX_VALUE)))
+                .ifPresent(pieces -> tails.put(column, pieces.tail())));
         return tails;
     }
 
-    private Optional<ColumnTail> fetch(StoredColumn column, long askedNanos, Cancellation cancellation) {
+    private Optional<TailPieces> fetch(StoredColumn column, long askedNanos, Cancellation cancellation) {
         Table.Stored table = column.table();
         Copy copy = copies.computeIfAbsent(
                 new Key(table.id(), table.schema().columns().size(), column.position()),
@@ -97,7 +104,7 @@ public final class TailFetcher {
             Duration patience = isUsable ? WAIT_FOR_NEWER : WAIT_FOR_FIRST;
             long waitedNanos = Math.max(System.nanoTime() - round.missingSinceNanos, System.nanoTime() - askedNanos);
             if (round.isCurrent || waitedNanos > patience.toNanos()) {
-                return isUsable ? Optional.of(round.pieces.tail()) : Optional.empty();
+                return isUsable ? Optional.of(round.pieces) : Optional.empty();
             }
             cancellation.pause(POLL);
         }

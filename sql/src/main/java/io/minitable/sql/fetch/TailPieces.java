@@ -75,6 +75,11 @@ final class TailPieces {
         return isWhole && pieces.getLast().reply.getThrough() >= timestamp;
     }
 
+    /** Whether none of the outliers that the table had at the timestamp has gone since. */
+    boolean hasOutliersOf(long timestamp) {
+        return pieces.stream().allMatch(piece -> piece.reply.getHasOutliersSince() <= timestamp);
+    }
+
     ColumnTail tail() {
         return tail.get();
     }

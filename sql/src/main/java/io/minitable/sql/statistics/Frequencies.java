@@ -6,6 +6,7 @@ package io.minitable.sql.statistics;
  */
 public record Frequencies(double distinct, double once, double twice, double thrice) {
     private static final double CAUTION = 0.15;
+    private static final double FULL_CAUTION_FRACTION = 0.01;
     private static final double SKEWED_BEND = 0.8;
 
     /** The guess counts for as much as this many values that were seen twice. */
@@ -29,7 +30,9 @@ public record Frequencies(double distinct, double once, double twice, double thr
         double modelled = distinct + Math.min(missed, once * unseenPerRow);
         double fewest = distinct + once / (slope + 1 / unseenPerRow);
         // The curve cannot see the end of a finite vocabulary coming, so it is drawn a little towards Chao's bound.
-        return Math.pow(modelled, 1 - CAUTION) * Math.pow(fewest, CAUTION);
+        // That matters less the less far it is followed.
+        double caution = CAUTION * Math.min(1, Math.log(fraction) / Math.log(FULL_CAUTION_FRACTION));
+        return Math.pow(modelled, 1 - caution) * Math.pow(fewest, caution);
     }
 
     /** A few pairs measure it badly, and if some values are frequent already, a skewed law is then the better guess. */

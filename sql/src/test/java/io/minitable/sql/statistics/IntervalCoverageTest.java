@@ -139,7 +139,7 @@ class IntervalCoverageTest {
         };
         assertThat(unknownMisses("distinct, " + distribution, SAMPLED_LABELS, truth, estimator))
                 .isEmpty();
-        assertThat(Measurement.of(0.1, truth, estimator).error()).isLessThan(0.25);
+        assertThat(Measurement.of(0.1, truth, estimator).error()).isLessThan(0.2);
     }
 
     @Test

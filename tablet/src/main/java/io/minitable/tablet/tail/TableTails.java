@@ -2,6 +2,7 @@ package io.minitable.tablet.tail;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailRow;
@@ -49,15 +50,20 @@ final class TableTails {
         final long nonce;
         final KeyRange range;
         final TabletTail tail;
+
+        /** The last change before the scan, which may have removed any row. */
+        final long changedBeforeScan;
+
         List<List<Change>> backlog = new ArrayList<>();
         long backlogBytes;
         boolean isScanned;
         boolean isSpoiled;
 
-        Followed(long nonce, KeyRange range, TabletTail tail) {
+        Followed(long nonce, KeyRange range, TabletTail tail, long changedBeforeScan) {
             this.nonce = nonce;
             this.range = range;
             this.tail = tail;
+            this.changedBeforeScan = changedBeforeScan;
         }
     }
 
@@ -92,7 +98,11 @@ final class TableTails {
     }
 
     private CompletableFuture<Void> scan(Replica replica, long maxBytes, Worker scanner) {
-        var tablet = new Followed(random.nextLong(), replica.range(), new TabletTail(schema, maxBytes));
+        var tablet = new Followed(
+                random.nextLong(),
+                replica.range(),
+                new TabletTail(schema, maxBytes),
+                replica.tablet().unchangedSince());
         TabletView view = replica.view();
         followed.put(replica, tablet);
         replica.tablet().watch(changes -> {
@@ -184,6 +194,10 @@ final class TableTails {
         for (Followed tablet : tablets) {
             reply.addRanges(Messages.of(tablet.range));
             rows.addAll(tablet.tail.rows(request.getColumn()));
+            reply.setHasOutliersSince(Longs.max(
+                    reply.getHasOutliersSince(),
+                    tablet.changedBeforeScan,
+                    tablet.tail.lostOutlierAt(request.getColumn())));
         }
         return reply.addAllRows(TailRows.thinned(rows, request.getMaxBytes()));
     }

@@ -38,6 +38,7 @@ final class TabletTail {
         double threshold;
         long bytes;
         long edits;
+        long lostOutlierAt;
 
         void offer(StoredRow row, long hash, @Nullable Object value) {
             double size = value instanceof Number number ? Math.abs(number.doubleValue()) : 0;
@@ -70,9 +71,11 @@ final class TabletTail {
             edits++;
         }
 
-        void remove(Key key) {
-            TailRow removed = rows.remove(key);
+        void remove(Change change) {
+            TailRow removed = rows.remove(change.key());
             if (removed != null) {
+                // A smaller row was kept by chance, and only stood for others like it.
+                lostOutlierAt = removed.getSize() >= threshold ? change.timestamp() : lostOutlierAt;
                 bytes -= TailRows.bytes(removed);
                 edits++;
             }
@@ -102,7 +105,7 @@ final class TabletTail {
     }
 
     void apply(Change change) {
-        tails.values().forEach(tail -> tail.remove(change.key()));
+        tails.values().forEach(tail -> tail.remove(change));
         if (change.after() != null) {
             offer(change.after(), change.hash());
         }
@@ -153,6 +156,11 @@ final class TabletTail {
     /** Rises whenever {@link #rows} changes. */
     long edits(int position) {
         return requireNonNull(tails.get(position)).edits;
+    }
+
+    /** When a row that was large enough to be kept for certain was last deleted or changed, or 0. */
+    long lostOutlierAt(int position) {
+        return requireNonNull(tails.get(position)).lostOutlierAt;
     }
 
     /** Whether so many kept rows have gone that the threshold should be lower, which takes a new scan. */
