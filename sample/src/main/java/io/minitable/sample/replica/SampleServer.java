@@ -47,7 +47,7 @@ public final class SampleServer implements Role {
             audits.start();
             exports.start();
             cluster.onCatalog(environment.loop(), replicas::follow);
-            environment.loop().every(HEALTH_INTERVAL, () -> server.healthy = replicas.isComplete());
+            environment.loop().every(HEALTH_INTERVAL, () -> server.healthy = replicas.areCurrent(reporter::watermark));
         });
         return server;
     }

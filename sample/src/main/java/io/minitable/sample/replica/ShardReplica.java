@@ -90,12 +90,14 @@ final class ShardReplica {
     }
 
     /** Whether it is wanted, and holds all its keys in every ready band. */
-    boolean isWhole() {
-        OpenReplica now = open;
+    boolean isWhole() { return reaches(Long.MIN_VALUE); }
+
+/** The same, up to a time. */
+boolean reaches(long time) { OpenReplica now = open;
         return assignment != null
                 && assignment.table.descriptor().getBandsList().stream()
                         .filter(BandDescriptor::getReady)
-                        .allMatch(ready -> now != null && now.isComplete(ready.getId()));
+                        .allMatch(ready -> now != null && now.reaches(ready.getId(), time));
     }
 
     /** Whether the store may take rows of this lineage. Asking may condemn it. */
