@@ -1,5 +1,6 @@
 package io.minitable.rpc.net;
 
+import io.netty.channel.ChannelHandlerContext;
 import com.google.protobuf.MessageLite;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Failure;
@@ -70,8 +71,10 @@ final class OutboundConnection extends Connection {
     }
 
     @Override
-    void onFrame(Frame frame) throws IOException {
-        silentChecks = 0;
+    public void channelReadComplete(ChannelHandlerContext context) { silentChecks = 0; }
+
+@Override
+void onFrame(Frame frame) throws IOException {
         Call<?> call = calls.get(frame.callId());
         if (call == null) {
             return;
