@@ -36,12 +36,17 @@ final class Ledger {
     void apply(WatermarkRecords command, CatalogEditor editor) {
         for (WatermarkRecord record : command.getTablesList()) {
             editor.catalog().table(record.getTableId()).ifPresent(table -> {
-                if (record.getWatermark() >= watermark(table.id())) {
+                // The replica that had the new bands may have been given up meanwhile.
+                boolean sameShards = record.getExpectedShardsCount() == 0
+                        || record.getExpectedShardsList()
+                                .equals(table.descriptor().getShardsList());
+                if (sameShards && record.getWatermark() >= watermark(table.id())) {
                     watermarks.put(
                             table.id(),
                             record.toBuilder()
                                     .clearReadyBandIds()
                                     .clearWithdrawnBandIds()
+                                    .clearExpectedShards()
                                     .setAgedSince(Math.max(record.getAgedSince(), agedSince(table.id())))
                                     .build());
                     markReady(table.descriptor(), record, editor);

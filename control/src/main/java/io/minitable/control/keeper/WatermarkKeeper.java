@@ -186,7 +186,12 @@ public final class WatermarkKeeper implements ControlPlugin {
                         table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()))
                 .filter(record -> record.getWatermark() <= context.clock().getNowMicros())
                 .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()))
-                .map(record -> doubts.stamp(record, table.descriptor()));
+                .map(record -> doubts.stamp(record, table.descriptor()))
+                .map(record -> record.getReadyBandIdsCount() == 0
+                        ? record
+                        : record.toBuilder()
+                                .addAllExpectedShards(table.descriptor().getShardsList())
+                                .build());
     }
 
     private CompletableFuture<WatermarkReply> read(WatermarkRequest request) {

@@ -84,7 +84,7 @@ public final class ShardManager implements ControlPlugin {
         editor.catalog()
                 .table(replace.getTableId())
                 .map(Catalog.Table::descriptor)
-                .filter(table -> table.getShardsList().equals(replace.getExpectedList()))
+                .filter(table -> wasPlannedOn(replace, table))
                 .ifPresent(table -> {
                     TableDescriptor.Builder changed = table.toBuilder().clearShards();
                     for (ShardDescriptor shard : replace.getShardsList()) {
@@ -103,6 +103,17 @@ public final class ShardManager implements ControlPlugin {
             case MERGE_SHARDS -> Optional.of(merge(request.getMergeShards()));
             default -> Optional.empty();
         };
+    }
+
+    /** A band may have become ready meanwhile, on the very replica that the command gives up. */
+    static boolean wasPlannedOn(ReplaceShards replace, TableDescriptor table) {
+        return table.getShardsList().equals(replace.getExpectedList())
+                && (!replace.hasExpectedReadyBands()
+                        || replace.getExpectedReadyBands() == readyBands(table).size());
+    }
+
+    private static List<BandDescriptor> readyBands(TableDescriptor table) {
+        return table.getBandsList().stream().filter(BandDescriptor::getReady).toList();
     }
 
     @Override
@@ -272,6 +283,7 @@ public final class ShardManager implements ControlPlugin {
         ReplaceShards command = ReplaceShards.newBuilder()
                 .setTableId(table.getId())
                 .addAllExpected(table.getShardsList())
+                .setExpectedReadyBands(readyBands(table).size())
                 .addAllShards(shards)
                 .build();
         return context.propose(this, command.toByteString());
@@ -288,9 +300,9 @@ public final class ShardManager implements ControlPlugin {
     }
 
     private ShardPlanner planner(TableDescriptor table, SampleServers servers) {
-        List<BandDescriptor> ready =
-                table.getBandsList().stream().filter(BandDescriptor::getReady).toList();
+
         return new ShardPlanner(
-                servers, new Handover(keeper.reports(), ready, keeper.watermark(table.getId()), retentionMicros));
+                servers,
+                new Handover(keeper.reports(), readyBands(table), keeper.watermark(table.getId()), retentionMicros));
     }
 }

@@ -13,7 +13,8 @@ class LaggingReplicaTest {
     @Test
     void aServerThatHasAllItsKeysButIsFarBehindIsNotHealthy() {
         SimulatedNode lagging = scene.cluster.node("s2");
-        scene.network.hold(packet -> packet.message() instanceof Delivery && packet.to().equals(lagging.name()));
+        scene.network.hold(
+                packet -> packet.message() instanceof Delivery && packet.to().equals(lagging.name()));
         scene.runSeconds(5);
 
         assertThat(lagging.isHealthy()).isFalse();

@@ -19,7 +19,7 @@ final class InboundConnection extends Connection {
 
     private final Map<Integer, Service<?, ?>> services;
     private final ThreadLoop ioLoop;
-private long pingedNanos;
+    private long pingedNanos;
 
     /** A method's handler, and the loop that it runs on. */
     record Service<Q extends MessageLite, R extends MessageLite>(
@@ -28,7 +28,7 @@ private long pingedNanos;
     InboundConnection(Map<Integer, Service<?, ?>> services, ThreadLoop ioLoop) {
         this.services = services;
         this.ioLoop = ioLoop;
-this.pingedNanos = ioLoop.nanoTime();
+        this.pingedNanos = ioLoop.nanoTime();
     }
 
     @Override
@@ -81,16 +81,16 @@ this.pingedNanos = ioLoop.nanoTime();
     }
 
     /** On a slow link the caller's ping waits behind its requests, and it would take that for silence. */
-@Override
-public void channelReadComplete(ChannelHandlerContext context) {
-long nowNanos = ioLoop.nanoTime();
-if (nowNanos - pingedNanos >= OutboundConnection.CHECK_INTERVAL.toNanos()) {
-pingedNanos = nowNanos;
-write(Frame.PING, 0, 0, Empty.getDefaultInstance());
-}
-}
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        long nowNanos = ioLoop.nanoTime();
+        if (nowNanos - pingedNanos >= OutboundConnection.CHECK_INTERVAL.toNanos()) {
+            pingedNanos = nowNanos;
+            write(Frame.PING, 0, 0, Empty.getDefaultInstance());
+        }
+    }
 
-/** A caller that does not take its answers gets to ask nothing more. */
+    /** A caller that does not take its answers gets to ask nothing more. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         context.channel().config().setAutoRead(context.channel().isWritable());

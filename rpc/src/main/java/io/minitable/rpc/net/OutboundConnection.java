@@ -1,6 +1,5 @@
 package io.minitable.rpc.net;
 
-import io.netty.channel.ChannelHandlerContext;
 import com.google.protobuf.MessageLite;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Failure;
@@ -8,6 +7,7 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
+import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -71,10 +71,12 @@ final class OutboundConnection extends Connection {
     }
 
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) { silentChecks = 0; }
+    public void channelReadComplete(ChannelHandlerContext context) {
+        silentChecks = 0;
+    }
 
-@Override
-void onFrame(Frame frame) throws IOException {
+    @Override
+    void onFrame(Frame frame) throws IOException {
         Call<?> call = calls.get(frame.callId());
         if (call == null) {
             return;

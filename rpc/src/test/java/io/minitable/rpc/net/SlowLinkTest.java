@@ -1,25 +1,23 @@
 package io.minitable.rpc.net;
 
-import io.minitable.rpc.Futures;
-import java.util.Map;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.minitable.core.Settings;
-import io.minitable.protocol.NodeRef;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.Settings;
 import io.minitable.protocol.Empty;
-import io.minitable.rpc.Loop;
+import io.minitable.protocol.NodeRef;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A frame that takes many seconds to arrive is no silence, in either direction. */
 class SlowLinkTest {
-    private final ProcessEnvironment process = ProcessEnvironment.start(NodeRef.getDefaultInstance(), Settings.defaults(), new SimpleMeterRegistry(), (_, _) -> {});
+    private final ProcessEnvironment process = ProcessEnvironment.start(
+            NodeRef.getDefaultInstance(), Settings.defaults(), new SimpleMeterRegistry(), (_, _) -> {});
 
     @AfterEach
     void close() {

@@ -124,10 +124,11 @@ final class OpenReplica {
         return bands.values();
     }
 
-    
-
-/** Whether it has all the band's keys up to a time. */
-boolean reaches(long bandId, long time) { Band band = bands.get(bandId); return band != null && band.isComplete() && band.coverage().window().frontier() >= time; }
+    /** Whether it has all the band's keys up to a time. */
+    boolean reaches(long bandId, long time) {
+        Band band = bands.get(bandId);
+        return band != null && band.isComplete() && band.coverage().window().frontier() >= time;
+    }
 
     /** Whether the store already has exactly the table's columns and bands. */
     boolean matches(Catalog.Table table) {

@@ -1,8 +1,6 @@
 package io.minitable.sample.replica;
 
 import io.minitable.core.Micros;
-import java.util.OptionalLong;
-import java.util.function.LongFunction;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.rpc.Environment;
@@ -18,16 +16,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the replicas on this server the same as those that the catalog gives it, and frees all others. */
 final class Replicas {
-/** A replica that is further behind its table's watermark cannot stand in for its twin. */
-private static final long MAX_LAG_MICROS = 2 * Micros.PER_SECOND;
+    /** A replica that is further behind its table's watermark cannot stand in for its twin. */
+    private static final long MAX_LAG_MICROS = 2 * Micros.PER_SECOND;
 
     private static final int DISK_THREADS = 2;
     private static final Duration RETRY = Duration.ofSeconds(1);
@@ -87,10 +87,14 @@ private static final long MAX_LAG_MICROS = 2 * Micros.PER_SECOND;
 
     /** Whether it knows what it should hold, and holds all of that in every ready band, nearly up to the watermarks. */
     boolean areCurrent(LongFunction<OptionalLong> watermarks) {
-return catalog != null && replicas.values().stream().allMatch(replica -> {
-ShardReplica.Assignment assignment = replica.assignment();
-return assignment == null || replica.reaches(watermarks.apply(assignment.table().id()).orElse(Long.MAX_VALUE) - MAX_LAG_MICROS);
-}); }
+        return catalog != null
+                && replicas.values().stream().allMatch(replica -> {
+                    ShardReplica.Assignment assignment = replica.assignment();
+                    return assignment == null
+                            || replica.reaches(
+                                    watermarks.apply(assignment.table().id()).orElse(Long.MAX_VALUE) - MAX_LAG_MICROS);
+                });
+    }
 
     CompletableFuture<Void> shutDown() {
         stopped = true;

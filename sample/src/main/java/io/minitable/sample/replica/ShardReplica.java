@@ -90,10 +90,13 @@ final class ShardReplica {
     }
 
     /** Whether it is wanted, and holds all its keys in every ready band. */
-    boolean isWhole() { return reaches(Long.MIN_VALUE); }
+    boolean isWhole() {
+        return reaches(Long.MIN_VALUE);
+    }
 
-/** The same, up to a time. */
-boolean reaches(long time) { OpenReplica now = open;
+    /** The same, up to a time. */
+    boolean reaches(long time) {
+        OpenReplica now = open;
         return assignment != null
                 && assignment.table.descriptor().getBandsList().stream()
                         .filter(BandDescriptor::getReady)

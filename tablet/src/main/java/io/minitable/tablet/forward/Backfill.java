@@ -56,7 +56,7 @@ final class Backfill {
     private final Throttle throttle;
     private final ForwardContext.Traffic traffic;
     private final Counter rowsRead;
-private final ChunkSize chunkSize;
+    private final ChunkSize chunkSize;
 
     /** The feeds that lacked rows at the last tick. */
     private final NavigableMap<Scan, List<Target>> wanted =
@@ -85,7 +85,7 @@ private final ChunkSize chunkSize;
         this.reader = context.environment().newBackgroundWorker("snapshot-read", READER_THREADS);
         this.peers = peers;
         this.throttle = throttle;
-this.chunkSize = new ChunkSize(context.messageBytes());
+        this.chunkSize = new ChunkSize(context.messageBytes());
         this.traffic = context.traffic("snapshot");
         this.rowsRead = context.counter("rows.read", "Stored rows that were read", "snapshot");
     }
@@ -184,7 +184,7 @@ this.chunkSize = new ChunkSize(context.messageBytes());
 
     private Reading read(Feed feed, Feed.Source source, KeyRange keys) {
         TabletView view = source.tablet().view();
-int maxBytes = chunkSize.bytes();
+        int maxBytes = chunkSize.bytes();
         return new Reading(keys, source.tablet().lineage(), reader.call(() -> {
             try (view) {
                 return RowChunk.read(view, keys, feed.hashes(), maxBytes);
@@ -225,13 +225,15 @@ int maxBytes = chunkSize.bytes();
         busyFeeds.add(feed);
         busyPeers.add(target.peer);
         CompletableFuture<Void> answered = new CompletableFuture<>();
-long sentNanos = loop.nanoTime();
+        long sentNanos = loop.nanoTime();
         context.environment()
                 .rpc()
                 .call(target.peer.address(), ForwardMethods.INSTALL, message, TIMEOUT)
                 .whenComplete((_, failure) -> {
-                    chunkSize.observe(failure == null ? message.getSerializedSize() : 0, Duration.ofNanos(loop.nanoTime() - sentNanos));
-if (failure == null) {
+                    chunkSize.observe(
+                            failure == null ? message.getSerializedSize() : 0,
+                            Duration.ofNanos(loop.nanoTime() - sentNanos));
+                    if (failure == null) {
                         feed.bulkAnswered(advance);
                         release(target);
                     } else {
