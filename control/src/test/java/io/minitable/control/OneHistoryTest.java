@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,16 +198,17 @@ class OneHistoryTest {
         Node late = cluster.start("late", NodeRole.GATEWAY);
         Node away = cluster.start("away", NodeRole.GATEWAY);
         cluster.runSeconds(2);
-        away.crash();
         loseMajority(tablet);
         cluster.world
                 .network()
                 .hold(packet -> List.of(ControlMethods.READ_CATALOG, ControlMethods.WITNESS_CATALOG)
                                 .contains(packet.method())
-                        && (packet.from().equals("late") || packet.to().equals("late")));
+                        && Stream.of(packet.from(), packet.to()).anyMatch(Set.of("late", "away")::contains));
 
         CompletableFuture<String> force = client.forceTablet(tablet.getRoute().getTabletId(), false);
-        cluster.runSeconds(30);
+        cluster.runSeconds(10);
+        away.crash();
+        cluster.runSeconds(20);
         assertThat(force).isNotDone();
         cluster.world.network().release();
 

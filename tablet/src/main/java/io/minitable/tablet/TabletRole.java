@@ -64,6 +64,7 @@ public final class TabletRole implements Role {
     private final long bootId;
     private volatile boolean healthy;
     private boolean stopping;
+    private Runnable stopReporting = () -> {};
 
     private TabletRole(
             Environment environment,
@@ -123,7 +124,9 @@ public final class TabletRole implements Role {
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         merger.waitForSamplesWith(forwarder::owesChangesBefore);
-        new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder)).start();
+        Reporter reporter = new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder));
+        reporter.start();
+        stopReporting = reporter::stop;
         new LeaderChecks(environment, cluster, replicas).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
         keeper.watch(() -> replicas.rebuildAll(host), host::flush);
@@ -184,7 +187,11 @@ public final class TabletRole implements Role {
     public CompletableFuture<Void> shutDown() {
         return environment.loop().submit(() -> {
             stopping = true;
-            return handOver(0).thenCompose(_ -> host.shutDown()).thenCompose(_ -> keeper.close());
+            return handOver(0)
+                    .thenRun(stopReporting)
+                    .thenCompose(_ -> host.shutDown())
+                    .thenCompose(_ -> recollections.keepUnjudged())
+                    .thenCompose(_ -> keeper.close());
         });
     }
 

@@ -6,12 +6,14 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.HistoryKeeperState;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.HistoryReportReply;
 import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.NodeRole;
@@ -172,6 +174,20 @@ public final class HistoryKeeper implements ControlPlugin {
                     Micros.toInstant(loss.getTo()),
                     String.join("; ", loss.getNotesList()));
         }
+    }
+
+    @Override
+    public List<LostWrites> listedLosses(long tableId, KeyRange keys) {
+        return losses.all().stream()
+                .filter(loss -> loss.getTableId() == tableId
+                        && Messages.range(loss.getKeys()).overlaps(keys))
+                .toList();
+    }
+
+    @Override
+    public List<LostWrites> lossesAfter(long tableId, KeyRange keys, Lineage lineage) {
+        TableWitness witness = witnessByTable.get(tableId);
+        return witness == null ? List.of() : witness.forksFrom(keys, lineage);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.minitable.core.KeyRangeMap.Part;
 import io.minitable.protocol.HistoryKeeperState;
 import io.minitable.protocol.HistoryKeeperState.Source;
 import io.minitable.protocol.HistoryReport;
+import io.minitable.protocol.Lineage;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.Recollection;
 import io.minitable.protocol.WitnessedKeys;
@@ -83,6 +84,13 @@ final class TableWitness {
             }
         }
         return losses;
+    }
+
+    /** Where the lineage has left the one that was witnessed. It changes nothing. */
+    List<LostWrites> forksFrom(KeyRange keys, Lineage lineage) {
+        return new Witness(witness.save(), Lineages.MAX_BRANCHES)
+                .recall(keys, lineage)
+                .losses();
     }
 
     private void adopt(KeyRange keys, Recollection recollection, List<Long> abandonedIds) {

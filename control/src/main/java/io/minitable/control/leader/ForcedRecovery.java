@@ -9,7 +9,6 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ForceRequest;
-import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
@@ -20,7 +19,6 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,12 +44,6 @@ final class ForcedRecovery {
 
     /** An election or a restart ends within this, so a tablet that is leaderless for longer is stuck. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
-
-    private static final Comparator<InspectReplicaResponse> LEAST_COMPLETE_FIRST =
-            Comparator.<InspectReplicaResponse>comparingLong(
-                            replica -> replica.getTablet().getTabletId())
-                    .thenComparingLong(InspectReplicaResponse::getLastLogTerm)
-                    .thenComparingLong(InspectReplicaResponse::getLastLogIndex);
 
     private final Term term;
     private final NodeTracker nodes;
@@ -145,6 +137,7 @@ final class ForcedRecovery {
                                         && !table.hasAbandoned(replica.getTabletId())))
                 .thenCompose(found -> plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
+                    requireNoGatewayBeyondReach(entry, command);
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
                             .propose(ControlCommand.newBuilder()
@@ -162,9 +155,8 @@ final class ForcedRecovery {
             LongPredicate isOwn,
             List<TabletCommands.Found> found,
             boolean acceptEmpty) {
-        List<TabletCommands.Found> bestFirst = found.stream()
-                .sorted(Comparator.comparing(TabletCommands.Found::replica, LEAST_COMPLETE_FIRST.reversed()))
-                .toList();
+        Survivors survivors = new Survivors(term, found);
+        List<TabletCommands.Found> bestFirst = survivors.bestFirst();
         Set<Long> seenIds = new HashSet<>();
         List<TabletCommands.Found> absorbed = bestFirst.stream()
                 .filter(each ->
@@ -181,10 +173,49 @@ final class ForcedRecovery {
                                 .filter(each ->
                                         TableTablets.startOf(each.tablet()).equals(TableTablets.startOf(tablet))))
                 .findFirst()
-                .map(survivor -> CompletableFuture.completedFuture(fromSurvivor(tablet, survivor)))
+                .map(survivor -> CompletableFuture.completedFuture(
+                        fromSurvivor(tablet, survivor, survivors.completeUntil(survivor))))
                 .orElseGet(() -> fromNothing(table, tablet, found, acceptEmpty))
-                .thenApply(command -> command.addAllAbsorbed(
-                        absorbed.stream().map(ForcedRecovery::survivor).toList()));
+                .thenApply(command -> command.addAllAbsorbed(absorbed.stream()
+                        .map(each -> survivor(each, survivors.completeUntil(each)))
+                        .toList()));
+    }
+
+    /**
+     * Writes need no controllers, so a majority that is only cut off goes on serving a gateway on its side, which cannot tell that
+     * from a failure of the controllers. Only the operator can know that the gateway has stopped, and says so by draining it.
+     */
+    private void requireNoGatewayBeyondReach(TabletEntry entry, ControlCommand.ForceTablet.Builder command) {
+        TableTablets table =
+                term.directory().table(entry.getTablet().getTableId()).orElseThrow();
+        List<TabletEntry> givenUp = new ArrayList<>(List.of(entry));
+        if (command.hasSurvivor()) {
+            table.coveredBy(command.getSurvivor().getTablet())
+                    .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
+        }
+        List<String> gateways = nodes.servers(NodeRole.GATEWAY).stream()
+                .filter(gateway -> !gateway.up() && !gateway.draining())
+                .flatMap(gateway -> TabletChanges.names(nodes.refs(List.of(gateway.id()))).stream())
+                .toList();
+        if (!gateways.isEmpty()
+                && CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard).isPresent()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "%s may be cut off together with most replicas of tablet %d, and would then go on using them"
+                            .formatted(
+                                    String.join(", ", gateways),
+                                    entry.getTablet().getTabletId()),
+                    "Bring each back. Or stop it, say so with CALL minitable.drain_node('%s'), and force again."
+                            .formatted(gateways.getFirst()));
+        }
+    }
+
+    private boolean mayRunUnheard(long nodeId) {
+        return !nodes.isUp(nodeId)
+                && term.state()
+                        .nodes()
+                        .node(nodeId)
+                        .filter(NodeRecord::getReplaced)
+                        .isEmpty();
     }
 
     /** The tablet that has the replica's first key now. */
@@ -192,11 +223,11 @@ final class ForcedRecovery {
         return table.tabletAt(TableTablets.startOf(found.tablet())).getTablet();
     }
 
-    private static ControlCommand.Survivor survivor(TabletCommands.Found found) {
+    private static ControlCommand.Survivor survivor(TabletCommands.Found found, long completeUntil) {
         return ControlCommand.Survivor.newBuilder()
                 .setNode(found.node())
                 .setTablet(found.tablet())
-                .setLastTimestamp(found.replica().getLastTimestamp())
+                .setLastTimestamp(completeUntil)
                 .build();
     }
 
@@ -217,7 +248,8 @@ final class ForcedRecovery {
         return attempt;
     }
 
-    private ControlCommand.ForceTablet.Builder fromSurvivor(TabletDescriptor tablet, TabletCommands.Found survivor) {
+    private ControlCommand.ForceTablet.Builder fromSurvivor(
+            TabletDescriptor tablet, TabletCommands.Found survivor, long completeUntil) {
         childInService(survivor).ifPresent(child -> {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "the replica on %s predates the split that made tablet %d, which is in service"
@@ -228,17 +260,17 @@ final class ForcedRecovery {
                 && Messages.range(tablet.getKeys())
                         .endsAfter(Messages.range(survivor.tablet().getKeys()));
         return ControlCommand.ForceTablet.newBuilder()
-                .setSurvivor(survivor(survivor))
+                .setSurvivor(survivor(survivor, completeUntil))
                 .setNotice(
-                        "tablet %d continues from the replica on %s; its writes after %s may be lost; its keys are %s%s"
+                        "tablet %d continues from the replica on %s; its writes after %s may be lost%s; its keys are %s%s"
                                 .formatted(
                                         tablet.getTabletId(),
                                         survivor.node().getName(),
-                                        Micros.toInstant(survivor.replica().getLastTimestamp()),
-                                        Messages.range((survivor.tablet().getGrownVersion() > tablet.getGrownVersion()
-                                                        ? survivor.tablet()
-                                                        : tablet)
-                                                .getKeys()),
+                                        Micros.toInstant(completeUntil),
+                                        completeUntil == 0 ? ", and so may restored rows" : "",
+                                        survivor.keys().endsAfter(Messages.range(tablet.getKeys()))
+                                                ? survivor.keys()
+                                                : Messages.range(tablet.getKeys()),
                                         lacksKeys
                                                 ? "; that replica predates a merge, so the keys from (%s) on continue from what is left of the tablets that had them, which may be older, or else are listed as unavailable"
                                                         .formatted(Key.from(survivor.tablet()

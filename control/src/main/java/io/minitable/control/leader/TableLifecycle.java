@@ -35,6 +35,7 @@ final class TableLifecycle {
     private final TabletTracker tablets;
     private final TabletCommands commands;
     private final PlacementDriver placement;
+    private final Abandoner abandoner;
 
     TableLifecycle(
             Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands, PlacementDriver placement) {
@@ -43,11 +44,16 @@ final class TableLifecycle {
         this.tablets = tablets;
         this.commands = commands;
         this.placement = placement;
+        this.abandoner = new Abandoner(term, nodes, tablets, commands);
     }
 
     void startOrSeal(TableTablets table, TabletEntry entry) {
         if (entry.getPredecessorId() != 0) {
-            succeed(table, entry);
+            if (tablets.status(entry.getTablet().getTabletId())
+                    .nextCommand
+                    .tryRenew(term.nowNanos(), CREATE_INTERVAL)) {
+                abandoner.succeed(table, entry);
+            }
         } else if (!entry.getStarted()) {
             // A write to the new generation must not be followed by a read of the old one.
             if ((!table.isRetired() || table.mayHaveClients())
@@ -64,27 +70,6 @@ final class TableLifecycle {
         if (table.tablets().size() <= Survey.TABLETS_PER_TASK) {
             List.copyOf(table.tablets()).forEach(entry -> startOrSeal(table, entry));
         }
-    }
-
-    /** Has a forced tablet's survivor become this tablet. */
-    private void succeed(TableTablets table, TabletEntry entry) {
-        TabletDescriptor successor = entry.getTablet();
-        if (tablets.status(successor.getTabletId()).nextCommand.tryRenew(term.nowNanos(), CREATE_INTERVAL)) {
-            commands.send(
-                    successor.getVoters(0),
-                    TabletAdminMethods.ABANDON,
-                    abandonment(table, entry.getPredecessorId())
-                            .setSuccessor(successor)
-                            .build());
-        }
-    }
-
-    private AbandonReplicaRequest.Builder abandonment(TableTablets table, long tabletId) {
-        AbandonReplicaRequest.Builder request = AbandonReplicaRequest.newBuilder()
-                .setTabletId(tabletId)
-                .setInheritedUntil(table.inheritedUntil(tabletId));
-        term.state().catalog().table(table.id()).ifPresent(found -> request.setTable(found.descriptor()));
-        return request;
     }
 
     private void create(TabletDescriptor tablet) {
@@ -170,10 +155,7 @@ final class TableLifecycle {
                 } else if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
                     deletion(node.getId(), replica).ifPresent(request -> delete(node, request));
                 } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
-                    commands.send(
-                            node,
-                            TabletAdminMethods.ABANDON,
-                            abandonment(table.get(), replica.getTabletId()).build());
+                    abandoner.setAside(node, table.get(), replica.getTabletId());
                 }
             }
         }

@@ -3,6 +3,7 @@ package io.minitable.control.leader;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.control.placement.Server;
+import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
@@ -12,7 +13,9 @@ import io.minitable.protocol.TabletAdminResponse;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletReplicaReport;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.history.Parting;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +39,14 @@ final class TabletCommands {
     record Found(NodeRef node, InspectReplicaResponse replica) {
         TabletDescriptor tablet() {
             return replica.getTablet();
+        }
+
+        KeyRange keys() {
+            return Messages.range(tablet().getKeys());
+        }
+
+        List<Parting> partingsFrom(Found other) {
+            return Parting.of(keys(), replica.getLineage(), other.keys(), other.replica.getLineage());
         }
     }
 
@@ -67,6 +78,15 @@ final class TabletCommands {
                 .thenApply(all -> all.stream()
                         .filter(found -> found.replica().getHasData())
                         .toList());
+    }
+
+    /** Empty if the node does not answer, or has no data of the tablet. */
+    CompletableFuture<Optional<InspectReplicaResponse>> inspect(NodeRef node, long tabletId) {
+        return ask(
+                        node,
+                        TabletAdminMethods.INSPECT,
+                        InspectReplicaRequest.newBuilder().setTabletId(tabletId).build())
+                .thenApply(answer -> answer.filter(InspectReplicaResponse::getHasData));
     }
 
     /** Completes with the descriptor in the answer; empty if there is none, or no answer. */

@@ -68,6 +68,7 @@ final class TabletTracker {
         inventories.put(nodeId, inventory);
         for (long tabletId : report.getDeletedTabletIdsList()) {
             inventory.replicas().remove(tabletId);
+            noLongerLedBy(nodeId, tabletId);
         }
         for (TabletReplicaReport replica : report.getReplicasList()) {
             inventory.replicas().put(replica.getTabletId(), replica);
@@ -93,11 +94,12 @@ final class TabletTracker {
         owingFullReports.remove(nodeId);
         Inventory inventory = inventories.remove(nodeId);
         if (inventory != null) {
-            inventory
-                    .replicas()
-                    .keySet()
-                    .forEach(tabletId -> status(tabletId).noLongerLedBy(nodeId).ifPresent(owingFullReports::add));
+            inventory.replicas().keySet().forEach(tabletId -> noLongerLedBy(nodeId, tabletId));
         }
+    }
+
+    private void noLongerLedBy(long nodeId, long tabletId) {
+        status(tabletId).noLongerLedBy(nodeId).ifPresent(owingFullReports::add);
     }
 
     /** Takes a committed descriptor from a leader's answer to a command. */

@@ -2,9 +2,13 @@ package io.minitable.control.plugin;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.Lineage;
+import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,6 +39,16 @@ public interface ControlPlugin {
     /** Takes an operator's command a step on, if it is one of this plug-in's. Leadership has just been confirmed. */
     default Optional<CompletableFuture<OperationResponse>> operate(OperationRequest request) {
         return Optional.empty();
+    }
+
+    /** The losses of these keys' writes that it has listed. */
+    default List<LostWrites> listedLosses(long tableId, KeyRange keys) {
+        return List.of();
+    }
+
+    /** The losses that it would list if these keys went on from that lineage. */
+    default List<LostWrites> lossesAfter(long tableId, KeyRange keys, Lineage lineage) {
+        return List.of();
     }
 
     /** This controller now leads, has applied every earlier command, and keeps the clock. */

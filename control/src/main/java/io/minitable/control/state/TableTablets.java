@@ -125,6 +125,13 @@ public final class TableTablets {
                 .values());
     }
 
+    /** In key order. */
+    public List<TabletEntry> overlapping(KeyRange keys) {
+        return tabletsFrom(keys.start()).stream()
+                .takeWhile(entry -> Messages.range(rangeOf(entry.getTablet())).overlaps(keys))
+                .toList();
+    }
+
     /** The other tablets that start inside this descriptor's range: children that it does not know of, or absorbed ones. */
     public List<TabletDescriptor> coveredBy(TabletDescriptor tablet) {
         KeyRange range = Messages.range(tablet.getKeys());

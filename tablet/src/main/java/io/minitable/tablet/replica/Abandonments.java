@@ -7,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbandonedRowsHeader;
 import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
@@ -27,6 +28,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,7 @@ public final class Abandonments {
     private final ReplicationHost<List<WriteResult>> host;
     private final AsideFolder aside;
     private final Worker writer;
+    private Consumer<List<LostWrites>> lossListener = _ -> {};
 
     public Abandonments(
             Environment environment,
@@ -71,6 +74,11 @@ public final class Abandonments {
                 catalog -> catalog.tables().stream()
                         .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
                         .forEach(replicas::fence));
+    }
+
+    /** The listener hears of the writes that a force has lost, before the replica that had them ends. */
+    void onLoss(Consumer<List<LostWrites>> listener) {
+        lossListener = listener;
     }
 
     public void begin(AbandonReplicaRequest request) {
@@ -112,14 +120,24 @@ public final class Abandonments {
             LOG.warn("Tablet {} was forced, and goes on from this replica as tablet {}", replica.id(), heir.id());
             return host.create(heir.id(), heir);
         }
+        Shortfall shortfall = new Shortfall(replica.tablet(), request);
+        AbandonReplicaRequest judged = request.toBuilder()
+                .clearPresent()
+                .setInheritedUntil(shortfall.inheritedUntil())
+                .build();
         FrozenTablet tablet = replica.tablet().freeze();
-        return writer.run(() -> save(tablet, request, "was forced")).exceptionallyCompose(failure -> {
-            LOG.warn(
-                    "The rows of tablet {} cannot be set aside yet: {}",
-                    replica.id(),
-                    MinitableException.from(failure).getMessage());
-            return finishLater(replica, request);
-        });
+        String note = "%s had later writes in tablet %d, which was forced, and has set its rows aside"
+                .formatted(environment.self().getName(), replica.id());
+        return save(tablet, fileName(tablet, ""), judged, "was forced")
+                .whenComplete((_, _) -> tablet.close())
+                .thenAccept(hasRows -> lossListener.accept(shortfall.losses(hasRows, note)))
+                .exceptionallyCompose(failure -> {
+                    LOG.warn(
+                            "The rows of tablet {} cannot be set aside yet: {}",
+                            replica.id(),
+                            MinitableException.from(failure).getMessage());
+                    return finishLater(replica, request);
+                });
     }
 
     private CompletableFuture<Void> finishLater(Replica replica, AbandonReplicaRequest request) {
@@ -141,24 +159,33 @@ public final class Abandonments {
         return request.build();
     }
 
-    /** Writes rows that their tablet has gone on without to a file, and closes the view. */
-    CompletableFuture<Void> copyAside(FrozenTablet tablet, Catalog catalog) {
-        AbandonReplicaRequest request = request(tablet.header().getRecord(), catalog);
-        return writer.run(() -> save(tablet, request, "has gone back in time on other servers"));
+    /** Writes rows that no controller has given up to a file. The caller closes the view. */
+    CompletableFuture<Void> copyAside(FrozenTablet tablet, String name, String fate, Catalog catalog) {
+        return save(tablet, name, request(tablet.header().getRecord(), catalog), fate)
+                .thenAccept(_ -> {});
     }
 
-    private void save(FrozenTablet tablet, AbandonReplicaRequest request, String fate) throws IOException {
-        try (tablet) {
+    CompletableFuture<Void> discard(String name) {
+        return writer.run(() -> aside.discard(name));
+    }
+
+    static String fileName(FrozenTablet tablet, String mark) {
+        return "tablet-%d-at-%d%s.rows".formatted(tablet.header().getRecord().getTabletId(), tablet.at(), mark);
+    }
+
+    /** Says whether there were any rows. */
+    private CompletableFuture<Boolean> save(
+            FrozenTablet tablet, String name, AbandonReplicaRequest request, String fate) {
+        return writer.call(() -> {
             boolean isEmpty;
             try (RowCursor rows = tablet.rows(tablet.range(), HashBand.ALL)) {
                 isEmpty = rows.next() == null;
             }
             if (!isEmpty) {
-                aside.keep(
-                        "tablet-%d-at-%d.rows".formatted(request.getTabletId(), tablet.at()),
-                        out -> write(tablet, request, fate, out));
+                aside.keep(name, out -> write(tablet, request, fate, out));
             }
-        }
+            return !isEmpty;
+        });
     }
 
     private static String write(FrozenTablet tablet, AbandonReplicaRequest request, String fate, OutputStream file)

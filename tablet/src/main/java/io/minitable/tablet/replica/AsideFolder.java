@@ -15,33 +15,54 @@ public interface AsideFolder {
     /** Blocks until the content and its note are durable. Replaces what has the same name. */
     void keep(String name, Content content) throws IOException;
 
+    /** Deletes the content and its note, if they are there. */
+    void discard(String name) throws IOException;
+
     interface Content {
         /** Returns a note for people. */
         String writeTo(OutputStream out) throws IOException;
     }
 
     static AsideFolder at(Path folder) {
-        return (name, content) -> {
-            DurableFiles.syncEntryOf(Files.createDirectories(folder));
-            Path draft = folder.resolve(name + DurableFiles.DRAFT_SUFFIX);
-            String note;
-            try (OutputStream out = Files.newOutputStream(draft)) {
-                note = content.writeTo(out);
-            } catch (IOException | RuntimeException failure) {
-                Files.deleteIfExists(draft);
-                throw failure;
+        return new AsideFolder() {
+            @Override
+            public void discard(String name) throws IOException {
+                Files.deleteIfExists(folder.resolve(name));
+                Files.deleteIfExists(folder.resolve(name + ".txt"));
             }
-            DurableFiles.replace(folder.resolve(name + ".txt"), (note + "\n").getBytes(UTF_8));
-            DurableFiles.publish(draft, folder.resolve(name));
+
+            @Override
+            public void keep(String name, Content content) throws IOException {
+                DurableFiles.syncEntryOf(Files.createDirectories(folder));
+                Path draft = folder.resolve(name + DurableFiles.DRAFT_SUFFIX);
+                String note;
+                try (OutputStream out = Files.newOutputStream(draft)) {
+                    note = content.writeTo(out);
+                } catch (IOException | RuntimeException failure) {
+                    Files.deleteIfExists(draft);
+                    throw failure;
+                }
+                DurableFiles.replace(folder.resolve(name + ".txt"), (note + "\n").getBytes(UTF_8));
+                DurableFiles.publish(draft, folder.resolve(name));
+            }
         };
     }
 
     /** For the simulator. The map gets each content by its name, and each note by that name with {@code .txt}. */
     static AsideFolder in(Map<String, ByteString> files) {
-        return (name, content) -> {
-            ByteString.Output out = ByteString.newOutput();
-            files.put(name + ".txt", ByteString.copyFromUtf8(content.writeTo(out)));
-            files.put(name, out.toByteString());
+        return new AsideFolder() {
+            @Override
+            public void discard(String name) {
+                files.remove(name);
+                files.remove(name + ".txt");
+            }
+
+            @Override
+            public void keep(String name, Content content) throws IOException {
+                ByteString.Output out = ByteString.newOutput();
+                files.put(name + ".txt", ByteString.copyFromUtf8(content.writeTo(out)));
+                files.put(name, out.toByteString());
+            }
         };
     }
 }

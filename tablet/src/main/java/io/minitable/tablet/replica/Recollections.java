@@ -1,10 +1,12 @@
 package io.minitable.tablet.replica;
 
 import com.google.common.collect.Lists;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.HistoryReportReply;
 import io.minitable.protocol.Lineage;
+import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.Recollection;
 import io.minitable.protocol.WitnessedKeys;
 import io.minitable.rpc.Environment;
@@ -40,8 +42,15 @@ public final class Recollections {
     private static final Duration LEADERLESS_INTERVAL = Duration.ofSeconds(3);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** How long a destroyed replica's rows wait for the controllers' word. The store cannot free them meanwhile. */
-    private static final Duration KEEP_ROWS = Duration.ofSeconds(30);
+    /** How long a destroyed replica's rows wait for the controllers' word before they go to a file. A crash meanwhile loses them. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    /** Controllers that have just come back may not have heard the tablet's leader yet, so a file outlasts so many acquittals. */
+    private static final int ACQUITTALS = 10;
+
+    private static final String GONE_BACK = "has gone back in time on other servers";
+    private static final String UNJUDGED =
+            "left this server before the controllers could say whether others have all its writes";
 
     private static final int MAX_PER_REPORT = 256;
     private static final int MAX_WAITING = 65_536;
@@ -63,15 +72,21 @@ public final class Recollections {
         @Nullable
         FrozenTablet rows;
 
-        Destroyed(Recollection recollection) {
+        /** Whether its rows are in a file, or on their way there. After a restart they may be. */
+        boolean mayHaveFile;
+
+        CompletableFuture<Void> filed = Futures.done();
+        int acquittals;
+
+        Destroyed(Recollection recollection, @Nullable FrozenTablet rows) {
             this.recollection = recollection;
+            this.rows = rows;
+            this.mayHaveFile = rows == null && !recollection.getFileName().isEmpty();
         }
 
-        /** The caller closes them. */
-        Optional<FrozenTablet> takeRows() {
-            Optional<FrozenTablet> taken = Optional.ofNullable(rows);
+        void dropRows() {
+            Optional.ofNullable(rows).ifPresent(FrozenTablet::close);
             rows = null;
-            return taken;
         }
     }
 
@@ -92,11 +107,12 @@ public final class Recollections {
     /** Call it before any group has had a turn. */
     public void start() {
         try {
-            StoredRecollections.load(keeper.store()).forEach(stored -> waiting.add(new Destroyed(stored)));
+            StoredRecollections.load(keeper.store()).forEach(stored -> waiting.add(new Destroyed(stored, null)));
         } catch (StoreException damage) {
             LOG.warn("What destroyed replicas had seen cannot be read: {}", damage.getMessage());
         }
         replicas.beforeRetiring(this::remember);
+        abandonments.onLoss(this::rememberLosses);
         repeat(INTERVAL, this::tellOfTheDestroyed);
         repeat(LEADERLESS_INTERVAL, this::tellOfTheLeaderless);
     }
@@ -106,13 +122,68 @@ public final class Recollections {
         if (isCopied || !isWorthTelling(replica) || replicas.isFenced(replica.id()) || waiting.size() >= MAX_WAITING) {
             return;
         }
-        Destroyed destroyed = new Destroyed(recollect(replica));
-        waiting.add(destroyed);
-        if (!keeper.store().isCorrupt()) {
-            StoredRecollections.add(keeper.store(), destroyed.recollection);
-            destroyed.rows = replica.tablet().freeze();
-            environment.loop().schedule(KEEP_ROWS, () -> destroyed.takeRows().ifPresent(FrozenTablet::close));
+        if (keeper.store().isCorrupt()) {
+            waiting.add(new Destroyed(recollect(replica), null));
+            return;
         }
+        FrozenTablet rows = replica.tablet().freeze();
+        Destroyed destroyed = new Destroyed(
+                recollect(replica).toBuilder()
+                        .setFileName(Abandonments.fileName(rows, "-removed"))
+                        .build(),
+                rows);
+        store(destroyed);
+        environment.loop().schedule(PATIENCE, () -> fileSoon(destroyed, UNJUDGED));
+    }
+
+    private void rememberLosses(List<LostWrites> losses) {
+        if (!losses.isEmpty()) {
+            store(new Destroyed(Recollection.newBuilder().addAllLosses(losses).build(), null));
+        }
+    }
+
+    private void store(Destroyed destroyed) {
+        waiting.add(destroyed);
+        StoredRecollections.add(keeper.store(), destroyed.recollection);
+    }
+
+    /** For a server that stops: completes once no destroyed replica's rows are only in memory, or they cannot be written. */
+    public CompletableFuture<Void> keepUnjudged() {
+        if (waiting.stream().allMatch(destroyed -> destroyed.rows == null)) {
+            return Futures.done();
+        }
+        List<Destroyed> held = List.copyOf(waiting);
+        return tellOfTheDestroyed()
+                .exceptionallyCompose(_ -> Futures.done())
+                .thenCompose(_ -> Futures.all(held.stream()
+                        .map(destroyed -> file(destroyed, UNJUDGED))
+                        .toList()))
+                .thenCompose(_ -> Futures.done())
+                .exceptionallyCompose(_ -> Futures.done());
+    }
+
+    /** Tries for as long as the store has the rows. */
+    private void fileSoon(Destroyed destroyed, String fate) {
+        file(destroyed, fate).whenComplete((_, failure) -> {
+            if (failure != null) {
+                keeper.warn("Setting aside " + destroyed.recollection.getFileName(), failure);
+                if (MinitableException.from(failure).getCause() instanceof StoreException) {
+                    destroyed.dropRows();
+                }
+                environment.loop().schedule(PATIENCE, () -> fileSoon(destroyed, fate));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> file(Destroyed destroyed, String fate) {
+        FrozenTablet rows = destroyed.rows;
+        if (rows != null && destroyed.filed.isDone()) {
+            destroyed.mayHaveFile = true;
+            destroyed.filed = abandonments
+                    .copyAside(rows, destroyed.recollection.getFileName(), fate, cluster.catalog())
+                    .thenRun(destroyed::dropRows);
+        }
+        return destroyed.filed;
     }
 
     private void repeat(Duration pause, Supplier<CompletableFuture<Void>> task) {
@@ -123,17 +194,28 @@ public final class Recollections {
         List<Destroyed> batch = waiting.stream().limit(MAX_PER_REPORT).toList();
         return tell(batch.stream().map(destroyed -> destroyed.recollection).toList())
                 .thenAccept(forked -> {
-                    waiting.subList(0, batch.size()).clear();
-                    forked.stream()
-                            .map(batch::get)
-                            .forEach(lost -> lost.takeRows().ifPresent(this::copyAside));
-                    for (Destroyed told : batch) {
-                        told.takeRows().ifPresent(FrozenTablet::close);
-                        if (keeper.canWrite()) {
-                            StoredRecollections.remove(keeper.store(), told.recollection);
-                        }
+                    for (int position = 0; position < batch.size(); position++) {
+                        take(batch.get(position), forked.contains(position));
                     }
                 });
+    }
+
+    private void take(Destroyed told, boolean isForked) {
+        if (isForked) {
+            fileSoon(told, GONE_BACK);
+        } else if (!told.mayHaveFile) {
+            told.dropRows();
+        } else if (++told.acquittals < ACQUITTALS || !told.filed.isDone()) {
+            return;
+        } else {
+            told.dropRows();
+            abandonments
+                    .discard(told.recollection.getFileName())
+                    .whenComplete((_, failure) -> keeper.warn("Deleting a file", failure));
+        }
+        if (waiting.remove(told) && keeper.canWrite()) {
+            StoredRecollections.remove(keeper.store(), told.recollection);
+        }
     }
 
     private CompletableFuture<Void> tellOfTheLeaderless() {
@@ -164,15 +246,15 @@ public final class Recollections {
 
     private CompletableFuture<Void> copyAside(Replica replica) {
         Lineage lineage = replica.lineage();
-        return copyAside(replica.tablet().freeze()).thenRun(() -> {
-            if (replicas.holds(replica)) {
-                copied.put(replica.id(), lineage);
-            }
-        });
-    }
-
-    private CompletableFuture<Void> copyAside(FrozenTablet rows) {
-        return abandonments.copyAside(rows, cluster.catalog());
+        FrozenTablet rows = replica.tablet().freeze();
+        return abandonments
+                .copyAside(rows, Abandonments.fileName(rows, ""), GONE_BACK, cluster.catalog())
+                .whenComplete((_, _) -> rows.close())
+                .thenRun(() -> {
+                    if (replicas.holds(replica)) {
+                        copied.put(replica.id(), lineage);
+                    }
+                });
     }
 
     private static boolean isWorthTelling(Replica replica) {
@@ -205,7 +287,13 @@ public final class Recollections {
             return CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error("this node has no catalog yet"));
         }
         HistoryReport report = HistoryReport.newBuilder()
-                .addAllRecollections(recollections)
+                .addAllRecollections(recollections.stream()
+                        .map(each ->
+                                each.toBuilder().clearLosses().clearFileName().build())
+                        .toList())
+                .addAllLosses(recollections.stream()
+                        .flatMap(each -> each.getLossesList().stream())
+                        .toList())
                 .setCatalogVersion(cluster.catalog().version())
                 .build();
         return controllers

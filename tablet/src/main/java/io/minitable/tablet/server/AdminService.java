@@ -193,10 +193,16 @@ public final class AdminService {
                 .map(ReplicatedGroup::status)
                 .ifPresent(status -> response.setTerm(status.term())
                         .setLastLogTerm(status.lastTerm())
-                        .setLastLogIndex(status.lastIndex()));
+                        .setLastLogIndex(status.lastIndex())
+                        .setHasUnapplied(status.appliedIndex() < status.lastIndex()));
         Replica replica = replicas.serving(request.getTabletId());
         if (replica != null) {
-            response.setTablet(replica.descriptor()).setHasData(true).setLastTimestamp(replica.last());
+            response.setTablet(replica.descriptor())
+                    .setHasData(true)
+                    .setLastTimestamp(replica.last())
+                    .setLineage(replica.lineage())
+                    .setUnchangedSince(replica.tablet().unchangedSince())
+                    .setWritten(replica.tablet().record().getWritten());
         }
         return (request.getDurable() ? keeper.flush() : Futures.done()).thenApply(_ -> response.build());
     }

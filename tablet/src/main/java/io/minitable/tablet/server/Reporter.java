@@ -52,6 +52,7 @@ public final class Reporter {
     private long firstNewId;
     private boolean busy;
     private boolean changedMeanwhile;
+    private boolean stopped;
 
     private record Picture(Map<Long, TabletReport> led, Map<Long, TabletReplicaReport> held) {}
 
@@ -80,6 +81,11 @@ public final class Reporter {
         reportSoon();
     }
 
+    /** Call it before the groups stop, or their replicas would be reported as deleted. */
+    public void stop() {
+        stopped = true;
+    }
+
     private void reportSoon() {
         if (busy) {
             changedMeanwhile = true;
@@ -90,6 +96,9 @@ public final class Reporter {
     }
 
     private void report() {
+        if (stopped) {
+            return;
+        }
         changedMeanwhile = false;
         Picture now = acknowledged == null || mayHaveChanged() ? picture() : acknowledged;
         Picture before = Objects.requireNonNullElse(acknowledged, new Picture(Map.of(), Map.of()));

@@ -1,0 +1,18 @@
+# After a force, old replicas served a gateway that was cut off with them
+
+**Found by** review, and shown on real processes by an independent tester (a model).
+
+**How it showed.** The gateway acknowledged 50 inserts that the table never got, and missed a newer write in an exact query. `minitable.lost_writes` stayed empty.
+
+**Cause.** Two replicas are a majority, and writes need no controllers. To that side a force looks exactly like a failure of the controllers and of one server, through which it must go on serving. So nothing on that side can stop it.
+
+**Fix.** The force is refused, with `55000`, while a gateway is silent together with most of the tablet's servers. The operator brings it back, or stops and drains it. The check covers the children that the force would give up too.
+When an old replica returns, the writes that it has and the table lacks are listed in `minitable.lost_writes`. That is stored until the controllers have it.
+
+**Considered.** A lease from the controllers for tablets or gateways. It would stop all writes whenever the controllers are away.
+
+**Cost.** After the loss of machines that ran gateways too, one `drain_node` for each comes before the force. A listed loss may include writes that were never acknowledged, since a replica cannot know.
+
+**Left.** The controllers do not know Java clients, so one that is cut off with the old replicas is still served. So is a gateway that was drained but not stopped. By the argument above no fix exists for those. Their writes are kept and listed; their reads can be old.
+
+**Test.** `ForceLossesTest`. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused.

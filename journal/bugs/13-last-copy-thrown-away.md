@@ -1,0 +1,15 @@
+# The last copy of lost rows was thrown away while the controllers were down
+
+**Found by** review, and shown on real processes by an independent tester (a model).
+
+**How it showed.** A server with the only copy of 500 rows returned to a tablet that had gone back in time and replaced it. The controllers were down for 45 s. The loss was listed, and no file had the rows.
+
+**Cause.** The rows of a destroyed replica waited for the controllers' verdict in a snapshot of the store, for 30 s and not across a restart. A file that could not be written was not tried again.
+
+**Fix.** Without a verdict the rows go to a file after 3 s, or when the server stops. The file is deleted once the controllers have found nothing lost ten times, a second apart. A failed write is repeated.
+
+**Cost.** While the controllers are away, each replica that leaves a server or is replaced by a snapshot is written out once, compressed. A stop can take 2 s longer, and that writing.
+
+**Left.** A crash in those 3 s, or while the file is written, still loses the rows. The loss is listed.
+
+**Test.** `ForceLossesTest`.

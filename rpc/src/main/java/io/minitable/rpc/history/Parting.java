@@ -1,0 +1,36 @@
+package io.minitable.rpc.history;
+
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap.Part;
+import io.minitable.protocol.Lineage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * How far two replicas have the same history of some keys.
+ *
+ * @param time that of the last entry that both have; empty if they list no branch in common
+ * @param isFork whether each has gone its own way since, so that neither is merely behind
+ */
+public record Parting(KeyRange keys, OptionalLong time, boolean isFork) {
+    /** One for each stretch of the keys that both hold. */
+    public static List<Parting> of(KeyRange keys, Lineage lineage, KeyRange otherKeys, Lineage other) {
+        List<Parting> partings = new ArrayList<>();
+        for (Part<Lineage> way : MergedLineages.pieces(keys, lineage)) {
+            way.range().intersection(otherKeys).stream()
+                    .flatMap(shared -> MergedLineages.pieces(shared, other).stream())
+                    .forEach(otherWay -> partings.add(of(otherWay.range(), way.value(), otherWay.value())));
+        }
+        return partings;
+    }
+
+    private static Parting of(KeyRange keys, Lineage one, Lineage other) {
+        if (one.getBranchesList().stream().noneMatch(other.getBranchesList()::contains)) {
+            return new Parting(keys, OptionalLong.empty(), false);
+        }
+        long time = Lineages.fork(one, other);
+        return new Parting(
+                keys, OptionalLong.of(time), time < Lineages.lastEntry(one) && time < Lineages.lastEntry(other));
+    }
+}
