@@ -66,6 +66,8 @@ class StoredFormatsTest {
                 "--sql-port=9873",
                 "--data-dir=" + dataDir,
                 "--set=backup.locations=" + folder,
+                // Otherwise the small tablets, whose boundary is checked, merge within seconds.
+                "--set=controller.merge_patience=1h",
                 "--set=controller.tablet_replicas=1");
     }
 
