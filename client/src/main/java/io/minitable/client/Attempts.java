@@ -104,7 +104,13 @@ final class Attempts<R extends MessageLite> {
                     cause.is(SqlState.OVERLOADED)
                             ? cause
                             : SqlState.UNAVAILABLE.error(
-                                    "the tablet of key (" + key + ") did not answer in time: " + cause.getMessage()));
+                                    tabletOf(key) + " did not answer in time: " + cause.getMessage()));
         }
+    }
+
+    /** Without the key, which may be that of another caller's write in the same request. */
+    private String tabletOf(Key key) {
+        Routes.Route route = routes.find(key);
+        return route == null ? "the tablet" : "tablet " + route.tablet().getTabletId();
     }
 }

@@ -43,7 +43,7 @@ public final class MinitableClient implements AutoCloseable {
         this.options = options;
         this.onClose = onClose;
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
-        this.writer = new Writer(environment);
+        this.writer = new Writer(environment, options.timeout());
         this.turns = new SendTurns(environment.loop());
         this.servers = new Servers(environment);
         this.admission = new Admission(options.maxPendingBytes());
@@ -71,11 +71,10 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     public CompletableFuture<Table> tableAsync(String name) {
-        admission.requireOpen();
         DescribeTableRequest request =
                 DescribeTableRequest.newBuilder().setName(name).build();
-        return controllers
-                .call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout())
+        return admission
+                .read(() -> controllers.call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout()))
                 .thenApply(response -> table(new Catalog.Table(
                         response.getTable(),
                         Messages.schema(response.getTable().getSchema()).withoutDropped())));
@@ -83,7 +82,7 @@ public final class MinitableClient implements AutoCloseable {
 
     /** Opens a table from a catalog that the caller already has, which costs next to nothing. Its schema is the given one. */
     public Table table(Catalog.Table table) {
-        return new Table(table, session(table));
+        return new Table(table, session(table), () -> {});
     }
 
     private TableSession session(Catalog.Table table) {
@@ -107,7 +106,7 @@ public final class MinitableClient implements AutoCloseable {
         sessions.keySet().removeIf(id -> id < newestId && catalog.table(id).isEmpty());
     }
 
-    /** Waits for the writes that were given, then disconnects. */
+    /** Waits for the writes that were given, and for the rest of a list that is being given. Reads that are left fail with 08003. */
     @Override
     public void close() {
         admission.close();

@@ -1,16 +1,14 @@
 package io.minitable.client;
 
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.protocol.Mutation;
-import io.minitable.protocol.WriteRequest.GivenUp;
 import io.minitable.protocol.WriteRequest.Order;
 import io.minitable.rpc.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * A request names those that were given up, and the tablet refuses their late copies.
  *
  * <p>No other window ever sends under this one's ids, so what it says is finished is so on every tablet. A window that
- * takes over its keys, once it is empty, takes over only what it gave up.
+ * takes over some of its keys waits until they are {@link #settled}, and takes over only what it gave up.
  */
 final class RequestWindow {
     /** Tablets remember 16 requests of a client. */
@@ -35,24 +33,25 @@ final class RequestWindow {
     private final Deque<Request> requests = new ArrayDeque<>();
     private final Map<Key, Latest> latest = new HashMap<>();
 
-    /** For each id, the last request that this window, or one before it, gave up. */
-    private final Map<Long, GivenUp> givenUp = new LinkedHashMap<>();
+    /** By this window, or by one before it. */
+    private final GivenUpRequests givenUp;
 
     private final Writer writer;
     private long clientId;
     private int bytes;
 
-    private record Latest(long sequence, int position) {
+    private record Latest(long sequence, PendingWrite write) {
         Mutation.Place toPlace() {
             return Mutation.Place.newBuilder()
                     .setSequence(sequence)
-                    .setPosition(position)
+                    .setPosition(write.position)
                     .build();
         }
     }
 
     RequestWindow(Writer writer) {
         this.writer = writer;
+        this.givenUp = new GivenUpRequests(writer);
         this.clientId = writer.newId();
     }
 
@@ -66,6 +65,7 @@ final class RequestWindow {
         /** Completes once all the requests before this one have finished. */
         final CompletableFuture<Void> oldest = new CompletableFuture<>();
 
+        private final CompletableFuture<Void> gone = new CompletableFuture<>();
         private final List<Long> idsGivenUp = new ArrayList<>();
         private boolean finished;
 
@@ -108,17 +108,17 @@ final class RequestWindow {
         return requests.getFirst().sequence;
     }
 
-    Collection<GivenUp> givenUp() {
-        return givenUp.values();
+    GivenUpRequests givenUp() {
+        return givenUp;
     }
 
-    /** Takes over what was given up by an empty window that had some of this one's keys. */
-    void succeed(RequestWindow earlier) {
-        earlier.givenUp.values().forEach(this::noteGivenUp);
-    }
-
-    private void noteGivenUp(GivenUp request) {
-        givenUp.put(request.getClientId(), request);
+    /** Completes once each of its writes to these keys has succeeded, or is among those {@link #givenUp}. */
+    CompletableFuture<Void> settled(KeyRange keys) {
+        return CompletableFuture.allOf(requests.stream()
+                .flatMap(request -> request.writes.stream()
+                        .filter(pending -> keys.contains(pending.write.key()))
+                        .map(pending -> pending.result.thenRun(() -> {}).exceptionallyCompose(_ -> request.gone)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     boolean isEmpty() {
@@ -135,10 +135,11 @@ final class RequestWindow {
         int position = 0;
         for (PendingWrite pending : writes) {
             pending.position = position++;
-            Latest before = latest.put(pending.write.key(), new Latest(sequence, pending.position));
+            Latest before = latest.put(pending.write.key(), new Latest(sequence, pending));
             // Within one request, a key's later writes never leave ahead of its first.
             if (before != null && before.sequence != sequence) {
                 pending.follows = before.toPlace();
+                pending.followedResult = before.write.result;
             }
             bytes += pending.write.bytes();
         }
@@ -151,17 +152,13 @@ final class RequestWindow {
     void finish(Request request) {
         request.finished = true;
         while (!requests.isEmpty() && requests.getFirst().finished) {
-            Request gone = requests.removeFirst();
-            for (long id : gone.idsGivenUp) {
-                noteGivenUp(GivenUp.newBuilder()
-                        .setClientId(id)
-                        .setSequence(gone.sequence)
-                        .build());
-            }
-            for (PendingWrite pending : gone.writes) {
-                latest.remove(pending.write.key(), new Latest(gone.sequence, pending.position));
+            Request first = requests.removeFirst();
+            first.idsGivenUp.forEach(id -> givenUp.add(id, first.sequence));
+            for (PendingWrite pending : first.writes) {
+                latest.remove(pending.write.key(), new Latest(first.sequence, pending));
                 bytes -= pending.write.bytes();
             }
+            Futures.complete(first.gone);
         }
         if (!requests.isEmpty()) {
             Futures.complete(requests.getFirst().oldest);

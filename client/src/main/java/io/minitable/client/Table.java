@@ -40,13 +40,23 @@ public final class Table {
 
     private final Catalog.Table table;
     private final TableSession session;
+    private final Runnable check;
 
     /** Some rows of a scan, and the keys that are still to be read. */
     public record Page(List<Row> rows, Optional<KeyRange> rest) {}
 
-    Table(Catalog.Table table, TableSession session) {
+    Table(Catalog.Table table, TableSession session, Runnable check) {
         this.table = table;
         this.session = session;
+        this.check = check;
+    }
+
+    /**
+     * This table, but a call that blocks for room runs the check now and then, and gives up once that throws. It throws the
+     * same if it has given no write yet. Otherwise the writes that are left fail with it.
+     */
+    public Table interruptedBy(Runnable newCheck) {
+        return new Table(table, session, newCheck);
     }
 
     public String name() {
@@ -103,23 +113,23 @@ public final class Table {
 
     /** Gives the writes together, so that those for one tablet share a request. Each succeeds or fails by itself. */
     public List<CompletableFuture<WriteResult>> writeAll(List<Write> writes) {
-        return session.write(writes);
+        return session.write(writes, check);
     }
 
     /**
      * Applies the writes one after another, with rising timestamps. Neighbours in the list that share a tablet share a
-     * request. Each counts as given only when its turn comes, so a later call may write its key first.
+     * request. A later write to one of their keys waits until the list has come to that key.
      *
      * <p>Those behind one that fails, fail with it, and are applied only if it was, which 40003 leaves open. Cancelling a
      * write whose turn has not come cancels those behind it too.
      */
     public List<CompletableFuture<WriteResult>> writeInOrder(List<Write> writes) {
-        return session.writeChain(writes, WriteRequest.Order.RISING);
+        return session.writeChain(writes, WriteRequest.Order.RISING, check);
     }
 
     /** As {@link #writeInOrder}, but those behind a write whose condition does not hold are not applied either. */
     public List<CompletableFuture<WriteResult>> writeUntilMiss(List<Write> writes) {
-        return session.writeChain(writes, WriteRequest.Order.RISING_UNTIL_MISS);
+        return session.writeChain(writes, WriteRequest.Order.RISING_UNTIL_MISS, check);
     }
 
     /** Reads the row as it is now. */

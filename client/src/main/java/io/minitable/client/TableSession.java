@@ -14,6 +14,7 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,12 @@ final class TableSession {
         routes.abandon(table.getAbandonedTabletIdsList());
     }
 
-    List<CompletableFuture<WriteResult>> write(List<Write> writes) {
+    List<CompletableFuture<WriteResult>> write(List<Write> writes, Runnable check) {
+        List<Write> given = List.copyOf(writes);
+        return admission.whileOpen(() -> admit(given, check));
+    }
+
+    private List<CompletableFuture<WriteResult>> admit(List<Write> writes, Runnable check) {
         List<CompletableFuture<WriteResult>> results = new ArrayList<>(writes.size());
         List<PendingWrite> admitted = new ArrayList<>(writes.size());
         for (Write write : writes) {
@@ -65,7 +71,16 @@ final class TableSession {
                 // Only writes that are on their way can make room.
                 enqueue(admitted);
                 admitted = new ArrayList<>();
-                admission.admit(write);
+                try {
+                    admission.admit(write, check);
+                } catch (RuntimeException reason) {
+                    if (results.isEmpty()) {
+                        throw reason;
+                    }
+                    results.addAll(Collections.nCopies(
+                            writes.size() - results.size(), CompletableFuture.failedFuture(reason)));
+                    return results;
+                }
             }
             results.add(track(write, admitted));
         }
@@ -74,13 +89,15 @@ final class TableSession {
     }
 
     Optional<CompletableFuture<WriteResult>> tryWrite(Write write) {
-        if (!admission.tryAdmit(write)) {
-            return Optional.empty();
-        }
-        List<PendingWrite> admitted = new ArrayList<>(1);
-        CompletableFuture<WriteResult> result = track(write, admitted);
-        enqueue(admitted);
-        return Optional.of(result);
+        return admission.whileOpen(() -> {
+            if (!admission.tryAdmit(write)) {
+                return Optional.empty();
+            }
+            List<PendingWrite> admitted = new ArrayList<>(1);
+            CompletableFuture<WriteResult> result = track(write, admitted);
+            enqueue(admitted);
+            return Optional.of(result);
+        });
     }
 
     private CompletableFuture<WriteResult> track(Write write, List<PendingWrite> admitted) {
@@ -92,10 +109,13 @@ final class TableSession {
         return result;
     }
 
-    List<CompletableFuture<WriteResult>> writeChain(List<Write> writes, WriteRequest.Order order) {
-        var chain = new WriteChain(writes, order, queues, environment.loop(), timeout, admission.admitAll(writes));
-        environment.loop().execute(chain::queueNext);
-        return chain.results();
+    List<CompletableFuture<WriteResult>> writeChain(List<Write> writes, WriteRequest.Order order, Runnable check) {
+        return admission.whileOpen(() -> {
+            var chain = new WriteChain(
+                    writes, order, queues, environment.loop(), timeout, admission.admitAll(writes, check));
+            environment.loop().execute(() -> queues.add(chain));
+            return chain.results();
+        });
     }
 
     private void enqueue(List<PendingWrite> writes) {
@@ -103,7 +123,10 @@ final class TableSession {
     }
 
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(TabletCall<Q, R> call) {
-        admission.requireOpen();
+        return admission.read(() -> start(call));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> start(TabletCall<Q, R> call) {
         CompletableFuture<R> result = new CompletableFuture<>();
         environment
                 .loop()
@@ -113,28 +136,27 @@ final class TableSession {
     }
 
     CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys) {
-        admission.requireOpen();
-        return environment.loop().submit(() -> new RowReads(routes, this::call).read(keys));
+        return admission.read(() -> environment.loop().submit(() -> new RowReads(routes, this::start).read(keys)));
     }
 
     CompletableFuture<Optional<String>> knownLeader(KeyRange keys) {
-        return CompletableFuture.supplyAsync(
+        return admission.read(() -> CompletableFuture.supplyAsync(
                 () -> Optional.ofNullable(routes.find(keys.start()))
                         .filter(_ -> routes.tabletAround(keys) != null)
                         .map(route -> route.target().getAddress()),
-                environment.loop());
+                environment.loop()));
     }
 
     CompletableFuture<List<KeyRange>> knownPieces(KeyRange keys) {
-        return CompletableFuture.supplyAsync(
+        return admission.read(() -> CompletableFuture.supplyAsync(
                 () -> routes.pieces(keys).stream()
                         .sorted(Comparator.comparing(KeyRange::start))
                         .toList(),
-                environment.loop());
+                environment.loop()));
     }
 
     CompletableFuture<List<TabletRoute>> tablets(KeyRange keys) {
-        return collectTablets(keys, new ArrayList<>());
+        return admission.read(() -> collectTablets(keys, new ArrayList<>()));
     }
 
     private CompletableFuture<List<TabletRoute>> collectTablets(KeyRange keys, List<TabletRoute> found) {

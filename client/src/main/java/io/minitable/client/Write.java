@@ -2,6 +2,8 @@ package io.minitable.client;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
+import io.minitable.core.RowValue;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.Mutation;
 
 /**
@@ -10,6 +12,20 @@ import io.minitable.protocol.Mutation;
  * @param ifCommitTimestamp if not 0, the write applies only while this is the commit timestamp of the row
  */
 public record Write(Mutation.Kind kind, Key key, ByteString value, long ifCommitTimestamp) {
+    /** Bad bytes are thrown here, since a server would refuse the whole request that they share with other writes. */
+    public Write {
+        requireAtMost("a key", key.bytes().length, Key.MAX_BYTES);
+        requireAtMost("a row", value.size(), RowValue.MAX_BYTES);
+        var _ = key.hash();
+        var _ = RowValue.cellCount(value);
+    }
+
+    private static void requireAtMost(String what, int bytes, int maxBytes) {
+        if (bytes > maxBytes) {
+            throw SqlState.LIMIT_EXCEEDED.error(what + " of " + bytes + " bytes is over the limit of " + maxBytes);
+        }
+    }
+
     /** Writes the whole row, whether or not it exists. */
     public static Write put(Key key, ByteString value) {
         return new Write(Mutation.Kind.PUT, key, value, 0);

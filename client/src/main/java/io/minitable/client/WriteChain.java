@@ -4,7 +4,9 @@ import io.minitable.core.Key;
 import io.minitable.protocol.WriteRequest.Order;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -24,6 +26,7 @@ final class WriteChain {
     private final Duration timeout;
     private final List<CompletableFuture<WriteResult>> results;
     private final Runnable onFinished;
+    private List<KeyLines.Place> places = List.of();
     private int taken;
 
     WriteChain(List<Write> writes, Order order, WriteQueues queues, Loop loop, Duration timeout, Runnable onFinished) {
@@ -51,20 +54,40 @@ final class WriteChain {
         return results;
     }
 
-    void queueNext() {
-        if (taken == writes.size() || results.get(taken).isCancelled()) {
-            finish(null, new CancellationException());
-        } else {
-            queues.add(take());
-        }
+    void start(KeyLines lines) {
+        places = writes.stream().map(write -> lines.join(write.key())).toList();
+        queueNext();
     }
 
-    /** How many writes directly behind the queued one have such keys, and fit in this much room. */
+    private void queueNext() {
+        if (taken == writes.size()) {
+            finish(null, new CancellationException());
+            return;
+        }
+        places.get(taken).atTurn(() -> {
+            if (results.get(taken).isCancelled()) {
+                finish(null, new CancellationException());
+            } else {
+                queues.enqueue(take());
+            }
+        });
+    }
+
+    /**
+     * How many writes directly behind the queued one have such keys, fit in this much room, and have no write of another
+     * caller ahead of them in line.
+     */
     int countFollowers(Predicate<Key> keys, int maxWrites, int maxBytes) {
+        Set<Key> ahead = new HashSet<>(Set.of(writes.get(taken - 1).key()));
         int count = 0;
         for (int bytes = 0; count < maxWrites && bytes < maxBytes && taken + count < writes.size(); count++) {
             Write next = writes.get(taken + count);
-            if (!keys.test(next.key()) || results.get(taken + count).isCancelled()) {
+            // A chain's places in one line are neighbours.
+            boolean mayLeave =
+                    !ahead.add(next.key()) || places.get(taken + count).isFirst();
+            if (!mayLeave
+                    || !keys.test(next.key())
+                    || results.get(taken + count).isCancelled()) {
                 break;
             }
             bytes += next.bytes();
@@ -76,6 +99,7 @@ final class WriteChain {
     PendingWrite take() {
         int index = taken++;
         var pending = new PendingWrite(writes.get(index), loop.nanoTime() + timeout.toNanos(), this);
+        pending.place = places.get(index);
         pending.result.whenComplete((result, failure) -> {
             complete(results.get(index), result, failure);
             if (index + 1 < taken) {
@@ -93,6 +117,7 @@ final class WriteChain {
     /** Gives the writes that were never sent this outcome. */
     private void finish(@Nullable WriteResult result, @Nullable Throwable failure) {
         results.subList(taken, writes.size()).forEach(unsent -> complete(unsent, result, failure));
+        places.subList(taken, writes.size()).forEach(KeyLines.Place::leave);
         onFinished.run();
     }
 

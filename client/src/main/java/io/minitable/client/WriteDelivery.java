@@ -7,6 +7,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
@@ -14,9 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes one request's writes to their tablet, exactly once. Every attempt has the same sequence number, by which a
@@ -29,8 +28,14 @@ final class WriteDelivery {
     private final Writer writer;
     private final RequestWindow window;
     private final RequestWindow.Request request;
+    private final Runnable onRouted;
     private final Runnable onFinished;
+    private long deadlineNanos;
     private int unfinished;
+    private int attemptCount;
+
+    /** Falls once a tablet has taken only the first writes of an attempt, since it reads the rows of all that it is sent. */
+    private int writesAnAttempt = Integer.MAX_VALUE;
 
     /**
      * Writes that are believed to share a tablet.
@@ -53,12 +58,20 @@ final class WriteDelivery {
         }
     }
 
-    WriteDelivery(Servers servers, Routes routes, Writer writer, RequestWindow.Request request, Runnable onFinished) {
+    WriteDelivery(
+            Servers servers,
+            Routes routes,
+            Writer writer,
+            RequestWindow.Request request,
+            Runnable onRouted,
+            Runnable onFinished) {
+        this.onRouted = onRouted;
         this.servers = servers;
         this.routes = routes;
         this.writer = writer;
         this.window = request.window();
         this.request = request;
+        this.deadlineNanos = request.writes.getFirst().deadlineNanos;
         this.unfinished = request.writes.size();
         this.onFinished = onFinished;
     }
@@ -68,12 +81,12 @@ final class WriteDelivery {
     }
 
     private Attempts<WriteResponse> newAttempts() {
-        long leftNanos =
-                request.writes.getFirst().deadlineNanos - servers.loop().nanoTime();
-        return new Attempts<>(servers, routes, Duration.ofNanos(leftNanos));
+        return new Attempts<>(
+                servers, routes, Duration.ofNanos(deadlineNanos - servers.loop().nanoTime()));
     }
 
     private void route(Part part) {
+        onRouted.run();
         Map<Routes.Route, List<PendingWrite>> byTablet = new LinkedHashMap<>();
         for (PendingWrite write : part.writes) {
             Routes.Route route = routes.find(write.write.key());
@@ -94,8 +107,12 @@ final class WriteDelivery {
     /** Keeps the order of writes that cannot go together: those from {@code cut} on wait for the ones before them. */
     private void routeInTurn(Part part, int cut) {
         List<PendingWrite> writes = part.writes;
-        Part rest = part.with(writes.subList(cut, writes.size()), newAttempts());
-        writes.get(cut - 1).result.whenComplete((result, failure) -> {
+        routeBehind(writes.get(cut - 1), part.with(writes.subList(cut, writes.size()), newAttempts()));
+        route(part.with(writes.subList(0, cut), newAttempts()));
+    }
+
+    private void routeBehind(PendingWrite before, Part rest) {
+        before.result.whenComplete((result, failure) -> {
             if (failure != null) {
                 fail(rest, MinitableException.from(failure));
             } else if (WriteChain.stopsAt(request.order, result)) {
@@ -105,7 +122,6 @@ final class WriteDelivery {
                 route(rest);
             }
         });
-        route(part.with(writes.subList(0, cut), newAttempts()));
     }
 
     private void send(Routes.Route route, Part part) {
@@ -116,12 +132,13 @@ final class WriteDelivery {
                 .setFingerprint(request.fingerprint)
                 .setSequence(request.sequence)
                 .setFinishedBelow(window.finishedBelow())
-                .addAllGivenUp(window.givenUp())
+                .setAttempt(++attemptCount)
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(part.firstSent)
                 .setFollowsCatalog(writer.followsCatalog())
                 .setOrder(request.order);
-        for (PendingWrite write : part.writes) {
+        window.givenUp().addTo(attempt);
+        for (PendingWrite write : part.writes.subList(0, Math.min(writesAnAttempt, part.writes.size()))) {
             attempt.addMutations(write.toMutation());
         }
         NodeRef node = route.target();
@@ -148,10 +165,8 @@ final class WriteDelivery {
                         restamp(part, response.getTooOldAt());
                     } else if (response.getSequenceTaken()) {
                         changeId(part);
-                    } else if (response.getToDroppedColumnsCount() > 0) {
-                        refuse(part, Set.copyOf(response.getToDroppedColumnsList()));
                     } else if (response.getTooEarly()) {
-                        request.oldest.thenRun(() -> route(part));
+                        awaitTurn(part);
                     } else {
                         succeed(part, response);
                     }
@@ -194,24 +209,19 @@ final class WriteDelivery {
         }
     }
 
-    /** Fails the writes at these positions, which have values for dropped columns, and sends the others again. */
-    private void refuse(Part part, Set<Integer> positions) {
-        Map<Boolean, List<PendingWrite>> isStale =
-                part.writes.stream().collect(Collectors.partitioningBy(write -> positions.contains(write.position)));
-        List<PendingWrite> stale = Objects.requireNonNull(isStale.get(true));
-        List<PendingWrite> others = Objects.requireNonNull(isStale.get(false));
-        MinitableException error = SqlState.UNDEFINED_COLUMN.error(
-                "the write has a value for a column that has been dropped",
-                "Open the table again, to see the columns that it has now.");
-        if (request.order == WriteRequest.Order.TOGETHER) {
-            fail(part.with(stale, part.attempts), error);
-            if (!others.isEmpty()) {
-                route(part.with(others, newAttempts()));
-            }
-        } else if (positions.contains(part.writes.getFirst().position)) {
-            fail(part, error);
-        } else {
-            routeInTurn(part, part.writes.indexOf(stale.getFirst()));
+    /**
+     * Sends writes that came too early again, once those that they follow have succeeded. If one of those fails, or they come
+     * too early again, that takes the end of all earlier requests, which may be for a tablet that is down.
+     */
+    private void awaitTurn(Part part) {
+        var turn = new CompletableFuture<Void>();
+        turn.thenRun(() -> route(part));
+        request.oldest.thenRun(() -> Futures.complete(turn));
+        CompletableFuture<?>[] followed = part.writes.stream()
+                .flatMap(write -> write.takeFollowedResult().stream())
+                .toArray(CompletableFuture<?>[]::new);
+        if (followed.length > 0) {
+            CompletableFuture.allOf(followed).thenRunAsync(() -> Futures.complete(turn), servers.loop());
         }
     }
 
@@ -220,15 +230,36 @@ final class WriteDelivery {
     }
 
     private void succeed(Part part, WriteResponse response) {
-        for (int i = 0; i < part.writes.size(); i++) {
-            if (response.getCommitTimestamps(i) != 0) {
-                writer.saw(response.getCommitTimestamps(i));
+        List<Long> results = response.getCommitTimestampsList();
+        results.stream().filter(result -> result > 0).forEach(writer::saw);
+        MinitableException refusal = null;
+        for (int i = 0; i < results.size(); i++) {
+            PendingWrite write = part.writes.get(i);
+            if (results.get(i) >= 0) {
+                write.result.complete(new WriteResult(results.get(i)));
+            } else {
+                if (refusal == null || request.order == WriteRequest.Order.TOGETHER) {
+                    refusal = Refusals.of(results.get(i), write.write.key());
+                }
+                write.result.completeExceptionally(refusal);
             }
         }
-        for (int i = 0; i < part.writes.size(); i++) {
-            part.writes.get(i).result.complete(new WriteResult(response.getCommitTimestamps(i)));
+        finish(part.with(part.writes.subList(0, results.size()), part.attempts));
+        if (results.size() < part.writes.size()) {
+            goOn(part, results.size());
         }
-        finish(part);
+    }
+
+    /** The tablet has answered only for the first writes. It is at work, so the others get their whole time anew. */
+    private void goOn(Part part, int answered) {
+        writesAnAttempt = 2 * answered;
+        deadlineNanos = servers.loop().nanoTime() + writer.timeout().toNanos();
+        Part rest = part.with(part.writes.subList(answered, part.writes.size()), newAttempts());
+        if (request.order == WriteRequest.Order.TOGETHER) {
+            route(rest);
+        } else {
+            routeBehind(part.writes.get(answered - 1), rest);
+        }
     }
 
     private void fail(Part part, MinitableException cause) {

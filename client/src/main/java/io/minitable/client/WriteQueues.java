@@ -8,13 +8,16 @@ import io.minitable.protocol.WriteRequest.Order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A table's writes, queued by key range. A write leaves at the next turn, unless the range's window is full, which makes
- * batches grow with the load. The ranges follow the tablets: queues are divided or joined when they have nothing in flight. On the
- * loop only.
+ * batches grow with the load. The ranges follow the tablets: a queue is divided as soon as a
+ * boundary is known, and queues are joined when they have nothing in flight. On the loop only.
  */
 final class WriteQueues {
     private static final int MAX_REQUEST_BYTES = 512 * 1024;
@@ -24,6 +27,7 @@ final class WriteQueues {
     private final Routes routes;
     private final Writer writer;
     private final SendTurns turns;
+    private final KeyLines lines = new KeyLines();
     private final KeyRangeMap<RangeQueue> queues = new KeyRangeMap<>();
 
     WriteQueues(Servers servers, Routes routes, Writer writer, SendTurns turns) {
@@ -35,6 +39,23 @@ final class WriteQueues {
     }
 
     void add(PendingWrite write) {
+        if (!lines.hasLine(write.write.key())) {
+            enqueue(write);
+            return;
+        }
+        write.place = lines.join(write.write.key());
+        write.place.atTurn(() -> {
+            write.deadlineNanos = servers.loop().nanoTime() + writer.timeout().toNanos();
+            enqueue(write);
+        });
+    }
+
+    void add(WriteChain chain) {
+        chain.start(lines);
+    }
+
+    /** Takes a write whose turn in the line of its key has come. */
+    void enqueue(PendingWrite write) {
         Objects.requireNonNull(queues.get(write.write.key())).add(write);
     }
 
@@ -42,6 +63,10 @@ final class WriteQueues {
         private final KeyRange keys;
         private final Deque<PendingWrite> waiting = new ArrayDeque<>();
         private final RequestWindow window = new RequestWindow(writer);
+
+        /** Windows that had these keys before, and whose writes to them are not settled. Nothing may pass those. */
+        private final Set<RequestWindow> unsettled = new LinkedHashSet<>();
+
         private boolean hasTurn;
 
         RangeQueue(KeyRange keys) {
@@ -53,8 +78,22 @@ final class WriteQueues {
             sendSoon();
         }
 
+        void succeed(RequestWindow earlier) {
+            if (unsettled.add(earlier)) {
+                earlier.settled(keys).thenRun(() -> {
+                    window.givenUp().addAll(earlier.givenUp());
+                    unsettled.remove(earlier);
+                    sendSoon();
+                });
+            }
+        }
+
+        private boolean maySend() {
+            return window.hasRoom() && unsettled.isEmpty();
+        }
+
         private void sendSoon() {
-            if (!hasTurn && !waiting.isEmpty() && window.hasRoom()) {
+            if (!hasTurn && !waiting.isEmpty() && (maySend() || routes.tabletAround(keys) == null)) {
                 hasTurn = true;
                 turns.atNextTurn(this::takeTurn);
             }
@@ -68,10 +107,8 @@ final class WriteQueues {
             }
             KeyRange tablet = routes.tabletAround(keys);
             if (tablet == null) {
-                if (window.isEmpty()) {
-                    replace(List.of(this), routes.pieces(keys));
-                }
-            } else if ((tablet.equals(keys) || !join(tablet)) && !sendChain()) {
+                replace(List.of(this), routes.pieces(keys));
+            } else if (maySend() && (tablet.equals(keys) || !join(tablet)) && !sendChain()) {
                 send(takeBatch(), Order.TOGETHER);
             }
         }
@@ -82,8 +119,16 @@ final class WriteQueues {
             if (first == null || first.chain == null) {
                 return false;
             }
+            // When queues are joined, a write may come to stand behind a chain that was given after it.
+            Set<Key> passed = waiting.stream()
+                    .skip(1)
+                    .limit(MAX_REQUEST_WRITES)
+                    .map(pending -> pending.write.key())
+                    .collect(Collectors.toSet());
             int followers = first.chain.countFollowers(
-                    keys::contains, MAX_REQUEST_WRITES - 1, MAX_REQUEST_BYTES - first.write.bytes());
+                    key -> keys.contains(key) && !passed.contains(key),
+                    MAX_REQUEST_WRITES - 1,
+                    MAX_REQUEST_BYTES - first.write.bytes());
             if (followers < waiting.size()) {
                 return false;
             }
@@ -91,6 +136,7 @@ final class WriteQueues {
             while (run.size() <= followers) {
                 run.add(first.chain.take());
             }
+            run.forEach(PendingWrite::leaveLine);
             send(run, first.chain.order());
             sendSoon();
             return true;
@@ -99,7 +145,7 @@ final class WriteQueues {
         private void send(List<PendingWrite> batch, Order order) {
             RequestWindow.Request request = window.open(batch, order);
             Runnable stopTimer = turns.timeRequest();
-            new WriteDelivery(servers, routes, writer, request, () -> {
+            new WriteDelivery(servers, routes, writer, request, this::sendSoon, () -> {
                         stopTimer.run();
                         window.finish(request);
                         sendSoon();
@@ -110,11 +156,11 @@ final class WriteQueues {
         private void dropExpired() {
             long nowNanos = servers.loop().nanoTime();
             while (!waiting.isEmpty() && waiting.element().deadlineNanos - nowNanos <= 0) {
-                Key key = waiting.element().write.key();
-                waiting.remove()
-                        .result
-                        .completeExceptionally(SqlState.OVERLOADED.error(
-                                "the write to key (" + key + ") waited too long behind others, and was not sent"));
+                PendingWrite expired = waiting.remove();
+                Key key = expired.write.key();
+                expired.leaveLine();
+                expired.result.completeExceptionally(SqlState.OVERLOADED.error(
+                        "the write to key (" + key + ") waited too long behind others, and was not sent"));
             }
         }
 
@@ -124,6 +170,7 @@ final class WriteQueues {
             while (!waiting.isEmpty() && bytes < MAX_REQUEST_BYTES && batch.size() < MAX_REQUEST_WRITES) {
                 batch.add(waiting.remove());
                 bytes += batch.getLast().write.bytes();
+                batch.getLast().leaveLine();
             }
             return batch;
         }
@@ -140,14 +187,17 @@ final class WriteQueues {
         return canJoin;
     }
 
-    private void replace(List<RangeQueue> idle, List<KeyRange> ranges) {
+    private void replace(List<RangeQueue> replaced, List<KeyRange> ranges) {
         for (KeyRange keys : ranges) {
             var queue = new RangeQueue(keys);
-            idle.forEach(earlier -> queue.window.succeed(earlier.window));
+            for (RangeQueue earlier : replaced) {
+                queue.succeed(earlier.window);
+                earlier.unsettled.forEach(queue::succeed);
+            }
             queues.put(keys, queue);
         }
-        for (RangeQueue earlier : idle) {
-            earlier.waiting.forEach(this::add);
+        for (RangeQueue earlier : replaced) {
+            earlier.waiting.forEach(this::enqueue);
             earlier.waiting.clear();
         }
     }

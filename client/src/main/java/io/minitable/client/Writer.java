@@ -3,6 +3,7 @@ package io.minitable.client;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.minitable.rpc.Environment;
+import java.time.Duration;
 import java.util.List;
 
 /** What all of a client's requests share: one sequence, and the latest time that it has seen. */
@@ -11,13 +12,20 @@ final class Writer {
     private static final long MAX_TIMESTAMP_AGE_NANOS = 10_000_000_000L;
 
     private final Environment environment;
+    private final Duration timeout;
     private volatile boolean followsCatalog;
     private long lastSequence;
     private long seenTimestamp;
     private long seenAtNanos;
 
-    Writer(Environment environment) {
+    Writer(Environment environment, Duration timeout) {
         this.environment = environment;
+        this.timeout = timeout;
+    }
+
+    /** How long a write may wait and be retried. */
+    Duration timeout() {
+        return timeout;
     }
 
     /** An id for one window. A restored process repeats its random numbers, but not at the same nanosecond. */

@@ -7,12 +7,14 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
@@ -132,7 +134,10 @@ class WriteQueuesTest {
 
         world.runFor(Duration.ofMillis(500));
         assertThat(arrivals.get(1).request)
-                .isEqualTo(arrivals.get(0).request.toBuilder().setTabletId(500).build());
+                .isEqualTo(arrivals.get(0).request.toBuilder()
+                        .setTabletId(500)
+                        .setAttempt(2)
+                        .build());
         commit(1);
         assertThat(write).isCompleted();
     }
@@ -450,6 +455,101 @@ class WriteQueuesTest {
         commit(0);
 
         assertThat(arrivals).flatMap(Arrival::keys).doesNotContain("ay", "az");
+    }
+
+    @Test
+    void laterWritesToAKeyWaitUntilAListHasComeToIt() {
+        var list = table.writeInOrder(List.of(Write.erase(table.key("a")), Write.erase(table.key("z"))));
+        var _ = write("z");
+        var _ = untilMiss("z1", "z");
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a"), List.of("z1"));
+
+        commit(0);
+        commit(1);
+
+        assertThat(arrivals.subList(2, arrivals.size()))
+                .flatMap(arrival -> arrival.request.getMutationsList())
+                .map(Mutation::getKind)
+                .containsExactly(Mutation.Kind.ERASE, Mutation.Kind.DELETE, Mutation.Kind.DELETE);
+        commit(2);
+        assertThat(list).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aListThatStopsLetsGoOfItsKeys() {
+        var _ = untilMiss("a", "z", "z");
+        var _ = write("z");
+        assertThat(arrivals).hasSize(1);
+
+        answer(0, WriteResponse.newBuilder().addCommitTimestamps(0));
+
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a"), List.of("z"));
+    }
+
+    @Test
+    void aFullWindowForAStuckHalfOfASplitTabletHoldsUpOnlyThatHalf() {
+        for (int i = 0; i < RequestWindow.MAX_REQUESTS; i++) {
+            var _ = write("a7");
+        }
+        CompletableFuture<WriteResult> healthy = write("a1");
+        var _ = write("a7");
+        TabletRoute.Builder right = routes.getRoutes(0).toBuilder()
+                .setTabletId(1)
+                .setEpoch(1)
+                .setKeys(Messages.of(new KeyRange(Key.of("a5"), Key.of("b"))));
+        answer(0, WriteResponse.newBuilder().setRedirect(Redirect.newBuilder().addRoutes(right)));
+
+        assertThat(arrivals.subList(RequestWindow.MAX_REQUESTS, arrivals.size()))
+                .map(Arrival::keys)
+                .containsExactly(List.of("a7"), List.of("a1"));
+        commit(arrivals.size() - 1);
+        assertThat(healthy).isCompleted();
+
+        int sent = arrivals.size();
+        for (int i = 1; i < RequestWindow.MAX_REQUESTS; i++) {
+            commit(i);
+        }
+        assertThat(arrivals).hasSize(sent);
+        arrivals.get(RequestWindow.MAX_REQUESTS).answer.completeExceptionally(SqlState.DISK_FULL.error("full"));
+        world.runFor(A_MOMENT);
+        assertThat(arrivals.get(sent).request.getGivenUpList())
+                .map(WriteRequest.GivenUp::getSequence)
+                .containsExactly(arrivals.getFirst().request.getSequence());
+    }
+
+    @Test
+    void aWriteThatCameTooEarlyWaitsOnlyForTheOneThatItFollows() {
+        var _ = write("a7");
+        var _ = write("a1");
+        var _ = write("a1");
+        answer(2, WriteResponse.newBuilder().setTooEarly(true));
+
+        commit(1);
+
+        assertThat(arrivals).hasSize(4);
+    }
+
+    @Test
+    void requestsThatWereGivenUpLongAgoAreNamedByATime() {
+        var _ = leaveInDoubt("a7");
+        var _ = write("a1");
+        answer(2, WriteResponse.newBuilder().addCommitTimestamps(3_600 * Micros.PER_SECOND));
+
+        var _ = write("a7");
+
+        assertThat(arrivals.getLast().request.getGivenUpList()).isEmpty();
+        assertThat(arrivals.getLast().request.getGivenUpBefore())
+                .isGreaterThan(arrivals.getFirst().request.getFirstSentTimestamp());
+    }
+
+    @Test
+    void theErrorOfASharedRequestShowsNoKeyOfAnotherWrite() {
+        var results = table.writeAll(List.of(Write.delete(table.key("a secret")), Write.delete(table.key("a1"))));
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(results.getLast().exceptionNow())
+                .hasMessageContaining("did not answer in time")
+                .hasMessageNotContaining("secret");
     }
 
     @Test

@@ -70,6 +70,7 @@ public final class SentWrites {
             Batch batch = batches.getFirst();
             awaitAll(batch.results(), cancellation);
             List<CompletableFuture<WriteResult>> fences = batch.table()
+                    .interruptedBy(cancellation::check)
                     .writeAll(IntStream.range(0, batch.keys().size())
                             .filter(index -> mayYetApply(batch.results().get(index)))
                             .mapToObj(index ->

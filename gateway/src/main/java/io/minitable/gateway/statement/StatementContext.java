@@ -121,7 +121,8 @@ public final class StatementContext {
                         .catalog()
                         .table(table.id())
                         .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error(
-                                "relation \"" + table.name() + "\" was dropped or truncated")));
+                                "relation \"" + table.name() + "\" was dropped or truncated")))
+                .interruptedBy(cancellation::check);
     }
 
     /** Gives writes to the client in the way that {@code sender} does, and keeps the session's later statements behind them. */

@@ -35,6 +35,9 @@ public final class Proposer {
     /** The changes of one timestamp are forwarded in one message. */
     private static final int TIMESTAMP_BYTES = 1 << 20;
 
+    /** An entry is applied in one go, on the loop that all of a node's tablets share, and a small one can name large rows. */
+    private static final int READ_BYTES = 4 << 20;
+
     private static final int WRITE_ENTRIES_IN_FLIGHT = 4;
     private static final int ENTRIES_IN_FLIGHT = 2 * WRITE_ENTRIES_IN_FLIGHT;
 
@@ -236,7 +239,10 @@ public final class Proposer {
     }
 
     private void proposeWrites() {
-        TabletCommand.Builder command = TabletCommand.newBuilder().setTimestampBytes(TIMESTAMP_BYTES);
+        TabletCommand.Builder command = TabletCommand.newBuilder()
+                .setTimestampBytes(TIMESTAMP_BYTES)
+                .setReadBytes(READ_BYTES)
+                .setRefusesSingly(true);
         List<Waiting> packed = new ArrayList<>();
         int bytes = 0;
         while (bytes < ENTRY_BYTES && isNextLoaded()) {
@@ -249,9 +255,17 @@ public final class Proposer {
             turns.time(commit);
         }
         commit.whenComplete((results, failure) -> {
+            List<Waiting> leftOut = new ArrayList<>();
             for (int i = 0; i < packed.size(); i++) {
-                packed.get(i).result().complete(failure == null ? results.get(i) : resultOf(failure));
+                WriteResult result = failure == null ? results.get(i) : resultOf(failure);
+                if (result instanceof WriteResult.LeftOut) {
+                    leftOut.add(packed.get(i));
+                } else {
+                    packed.get(i).result().complete(result);
+                }
             }
+            leftOut.reversed().forEach(waiting::addFirst);
+            drainSoon();
         });
     }
 

@@ -2,6 +2,7 @@ package io.minitable.tablet.server;
 
 import io.minitable.core.Micros;
 import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.KnownColumns;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Loop;
@@ -110,21 +111,21 @@ public final class Ticker {
         long era = bounds.era();
         bounds = replicas.time().read();
         boolean chores = ++ticks % CHORE_TICKS == 0;
-        boolean checksCapture = isCaptureInDoubt();
+        boolean checksCatalog = isCaptureInDoubt();
         noteReached(lagging);
-        resting.wakeBefore(chores || checksCapture || era != bounds.era() ? Long.MAX_VALUE : tickMicros);
+        resting.wakeBefore(chores || checksCatalog || era != bounds.era() ? Long.MAX_VALUE : tickMicros);
         long pastMicros = bounds.lowerMicros() % intervalMicros;
         tickMicros = bounds.lowerMicros() - (pastMicros < intervalMicros / 4 ? pastMicros : 0);
         tickNanos = loop.nanoTime();
         host.raiseFloor(tickMicros);
         wakeIfInDoubt();
-        List<Replica> awake = checksCapture ? replicas.leading() : List.copyOf(active);
+        List<Replica> awake = checksCatalog ? replicas.leading() : List.copyOf(active);
         active.clear();
         behind.clear();
         for (Replica replica : awake) {
             replica.proposer().drain();
             if (replica.leading() && !replica.isSealed() && !replica.isFrozen()) {
-                tick(replica, checksCapture, chores);
+                tick(replica, checksCatalog, chores);
             }
         }
         lagging = behind.size() + resting.countBefore(tickMicros);
@@ -163,17 +164,21 @@ public final class Ticker {
         return changed;
     }
 
-    private void tick(Replica replica, boolean checksCapture, boolean chores) {
-        Optional<TabletCommand.Capture> capture = checksCapture ? captureChange(replica.tablet()) : Optional.empty();
+    private void tick(Replica replica, boolean checksCatalog, boolean chores) {
+        Optional<TabletCommand.Capture> capture = checksCatalog ? captureChange(replica.tablet()) : Optional.empty();
+        Optional<KnownColumns> columns =
+                checksCatalog ? TableColumns.change(replica.tablet().record(), cluster.catalog()) : Optional.empty();
+        boolean followsCatalog = capture.isPresent() || columns.isPresent();
         boolean lags = replica.last() < tickMicros;
-        if (capture.isPresent()
+        if (followsCatalog
                 || (lags && !replica.proposer().mayClose(bounds.era()))
                 || (chores && replica.tablet().hasExpiredClients(tickMicros))) {
             TabletCommand.Builder command = TabletCommand.newBuilder();
             capture.ifPresent(command::setCapture);
+            columns.ifPresent(command::setColumns);
             CompletableFuture<Void> applied = replica.proposer().command(command);
             applied.thenRun(this::closeSoon);
-            if (capture.isPresent()) {
+            if (followsCatalog) {
                 // A check meanwhile sees the threshold from before this entry, whatever the catalog has come to want.
                 applied.whenComplete((_, _) -> checkedCatalogVersion = -1);
             }

@@ -2,16 +2,16 @@ package io.minitable.tablet.server;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.client.Write;
 import io.minitable.core.Key;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
-import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.methods.TabletMethods;
@@ -21,7 +21,7 @@ import io.minitable.tablet.state.Mutations;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +42,7 @@ public final class WriteService {
     private final BooleanSupplier diskFull;
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
+    private final RepeatedAttempts repeats = new RepeatedAttempts();
     private final Counter mutations;
 
     public WriteService(
@@ -67,7 +68,7 @@ public final class WriteService {
     }
 
     public void serve() {
-        environment.rpc().serve(TabletMethods.WRITE, this::write);
+        environment.rpc().serve(TabletMethods.WRITE, request -> repeats.answer(request, this::write));
     }
 
     private CompletableFuture<WriteResponse> write(WriteRequest request) {
@@ -86,19 +87,15 @@ public final class WriteService {
         if (request.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
         }
-        List<Integer> stale = toDroppedColumns(request);
-        if (!stale.isEmpty()) {
-            return CompletableFuture.completedFuture(
-                    WriteResponse.newBuilder().addAllToDroppedColumns(stale).build());
-        }
-        long bytes = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+        WriteRequest screened = screened(request, replica);
+        long bytes = screened.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
         requireRoom(request, bytes);
         pendingBytes.addAndGet(bytes);
-        return replica.write(request).thenApply(result -> {
+        return replica.write(screened).thenApply(result -> {
             pendingBytes.addAndGet(-bytes);
             return switch (result) {
                 case WriteResult.Committed committed -> {
-                    mutations.increment(request.getMutationsCount());
+                    mutations.increment(committed.timestamps().size());
                     loads.record(request);
                     yield WriteResponse.newBuilder()
                             .addAllCommitTimestamps(committed.timestamps())
@@ -110,24 +107,23 @@ public final class WriteService {
                 case WriteResult.TooEarly _ ->
                     WriteResponse.newBuilder().setTooEarly(true).build();
                 case WriteResult.Elsewhere _ -> redirect(request);
+                case WriteResult.LeftOut _ -> throw new IllegalStateException("a request was not proposed again");
                 case WriteResult.Refused refused -> throw counted(refused.error());
             };
         });
     }
 
-    /** Such a value would be acknowledged and never be read, even if its writer means a new column of the same name. */
-    private List<Integer> toDroppedColumns(WriteRequest request) {
-        Catalog.Table table = cluster.catalog().table(request.getTableId()).orElse(null);
-        if (table == null || request.getFollowsCatalog()) {
-            return List.of();
+    private WriteRequest screened(WriteRequest request, Replica replica) {
+        if (diskFull.getAsBoolean()) {
+            return Screening.forFullDisk(request);
         }
-        List<Integer> positions = new ArrayList<>();
-        for (Mutation mutation : request.getMutationsList()) {
-            if (table.schema().fillsDroppedColumn(mutation.getValue())) {
-                positions.add(mutation.getPosition());
-            }
+        if (request.getFollowsCatalog()) {
+            return request;
         }
-        return positions;
+        Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
+        return TableColumns.of(replica.tablet().record(), cluster.catalog())
+                .map(schema -> Screening.forColumns(request, schema, now))
+                .orElse(request);
     }
 
     private static WriteResponse tooOld(Replica replica) {
@@ -140,7 +136,10 @@ public final class WriteService {
         if (request.getMutationsCount() == 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("a write needs at least one mutation");
         }
-        requireAtMost("a write request", request.getSerializedSize(), MAX_REQUEST_BYTES);
+        if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
+            throw SqlState.LIMIT_EXCEEDED.error("a write request of " + request.getSerializedSize()
+                    + " bytes is over the limit of " + MAX_REQUEST_BYTES);
+        }
         Overrun.requirePlausible(Overrun.carriedBy(request), clock);
         if (request.getOrder() == WriteRequest.Order.UNRECOGNIZED) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("writes in order " + request.getOrderValue() + " are not known");
@@ -150,22 +149,16 @@ public final class WriteService {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error(
                         "mutations of kind " + mutation.getKindValue() + " are not known");
             }
-            requireAtMost("a key", mutation.getKey().size(), Key.MAX_BYTES);
-            requireAtMost("a row", mutation.getValue().size(), RowValue.MAX_BYTES);
-            // Both fail on malformed bytes.
-            var _ = Key.from(mutation.getKey()).hash();
-            var _ = RowValue.cellCount(mutation.getValue());
-        }
-    }
-
-    private static void requireAtMost(String what, int bytes, int maxBytes) {
-        if (bytes > maxBytes) {
-            throw SqlState.LIMIT_EXCEEDED.error(what + " of " + bytes + " bytes is over the limit of " + maxBytes);
+            if (mutation.getRefusalValue() != 0) {
+                throw SqlState.INVALID_PARAMETER_VALUE.error("only a tablet's leader can refuse a mutation");
+            }
+            // It fails on bytes that are malformed or too many, as it would have in the client.
+            var _ = new Write(mutation.getKind(), Key.from(mutation.getKey()), mutation.getValue(), 0);
         }
     }
 
     private void requireRoom(WriteRequest request, long bytes) {
-        if (diskFull.getAsBoolean() && !request.getMutationsList().stream().allMatch(Mutations::removes)) {
+        if (diskFull.getAsBoolean() && request.getMutationsList().stream().noneMatch(Mutations::removes)) {
             throw counted(SqlState.DISK_FULL.error(
                     "the disk of tablet server " + environment.self().getName() + " is full",
                     "Nothing was written. Free some space, delete rows, drop a table or add a tablet server."));

@@ -32,10 +32,13 @@ final class EntryWrites {
     private final RetryRecords retries;
     private final long proposed;
     private final long timestampBytes;
+    private final long maxReadBytes;
+    private final boolean refusesSingly;
     private final List<Change> changes = new ArrayList<>();
     private final List<UnfinishedWrites.Write> unfinished = new ArrayList<>();
     private final Map<Key, Draft> latest = new HashMap<>();
     private long heldBytes;
+    private long readBytes;
     private long last;
     private boolean written;
 
@@ -63,6 +66,8 @@ final class EntryWrites {
         this.written = written;
         this.proposed = command.getProposedTimestamp();
         this.timestampBytes = command.getTimestampBytes() == 0 ? Long.MAX_VALUE : command.getTimestampBytes();
+        this.maxReadBytes = command.getReadBytes() == 0 ? Long.MAX_VALUE : command.getReadBytes();
+        this.refusesSingly = command.getRefusesSingly();
     }
 
     /** The tablet's timestamp after the requests so far. */
@@ -112,7 +117,7 @@ final class EntryWrites {
         if (retries.isTooEarly(write)) {
             return new WriteResult.TooEarly();
         }
-        return applyNew(write, keys, earlier);
+        return readBytes >= maxReadBytes ? new WriteResult.LeftOut() : applyNew(write, keys, earlier);
     }
 
     private WriteResult applyNew(WriteRequest write, List<Key> keys, Map<Integer, Long> earlier) {
@@ -124,8 +129,12 @@ final class EntryWrites {
         for (int i = 0; i < keys.size(); i++) {
             Mutation mutation = write.getMutations(i);
             Long result = earlier.isEmpty() ? null : earlier.get(mutation.getPosition());
-            if (i > 0 && write.getOrder() == WriteRequest.Order.RISING_UNTIL_MISS && results.getLast() == 0) {
-                result = 0L;
+            if (i > 0 && stopsAt(write.getOrder(), results.getLast())) {
+                result = results.getLast();
+            } else if (result == null && mutation.getRefusal() != Mutation.Refusal.NONE) {
+                result = resultOf(mutation.getRefusal());
+            } else if (result == null && readBytes >= maxReadBytes) {
+                break;
             } else if (result == null && mutation.getKind() == Mutation.Kind.CHECK) {
                 result = holds(
                                 mutation,
@@ -141,6 +150,10 @@ final class EntryWrites {
                 Change change = evaluate(mutation, keys.get(i), timestamp);
                 if (change != null) {
                     if (change.after() != null && change.after().value().length > RowValue.MAX_BYTES) {
+                        if (refusesSingly) {
+                            results.add(resultOf(Mutation.Refusal.ROW_TOO_LARGE));
+                            continue;
+                        }
                         undo.run();
                         return new WriteResult.Refused(SqlState.LIMIT_EXCEEDED.error("the update would make row ("
                                 + change.key() + ") larger than " + RowValue.MAX_BYTES + " bytes"));
@@ -156,6 +169,17 @@ final class EntryWrites {
         last = timestamp;
         retries.remember(write, results, last);
         return new WriteResult.Committed(results);
+    }
+
+    /** Whether the mutations behind one with this result share it. */
+    private static boolean stopsAt(WriteRequest.Order order, long result) {
+        return result < 0
+                ? order != WriteRequest.Order.TOGETHER
+                : result == 0 && order == WriteRequest.Order.RISING_UNTIL_MISS;
+    }
+
+    private static long resultOf(Mutation.Refusal refusal) {
+        return -refusal.getNumber();
     }
 
     /** The change that the mutation makes, or null if its condition does not hold. */
@@ -174,6 +198,12 @@ final class EntryWrites {
     }
 
     private @Nullable StoredRow current(Mutation mutation, Key key, long hash) {
+        StoredRow row = find(mutation, key, hash);
+        readBytes += row == null ? 0 : row.value().length;
+        return row;
+    }
+
+    private @Nullable StoredRow find(Mutation mutation, Key key, long hash) {
         Draft draft = latest.get(key);
         if (draft == null) {
             return stored.find(mutation, key, hash);
@@ -235,7 +265,7 @@ final class EntryWrites {
         return latest.put(change.key(), draft);
     }
 
-    /** Takes back what one request has added. */
+    /** Takes back what one request has added, in an entry that does not refuse singly. */
     private final class Undo {
         private final int changeCount = changes.size();
         private final int unfinishedCount = unfinished.size();

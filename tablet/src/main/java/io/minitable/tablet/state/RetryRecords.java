@@ -184,12 +184,13 @@ final class RetryRecords {
     /**
      * Remembers an attempt that applied something, and rules out the requests that it says were given up.
      *
-     * @param results one for each of its mutations
+     * @param results one for each of its first mutations
      * @param last the tablet's timestamp after it, which no other attempt shares
      */
     void remember(WriteRequest write, List<Long> results, long last) {
         List<ClientRecord> changed = new ArrayList<>(1);
         long firstSent = write.getFirstSentTimestamp();
+        horizon = Math.max(horizon, Math.min(write.getGivenUpBefore(), last - MAX_IDLE_MICROS));
         for (WriteRequest.GivenUp givenUp : write.getGivenUpList()) {
             ClientRecord record = client(givenUp.getClientId());
             if (givenUp.getSequence() < record.getFinishedBelow()) {

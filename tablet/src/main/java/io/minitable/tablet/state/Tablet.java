@@ -159,10 +159,18 @@ public final class Tablet {
             record = record.toBuilder().setWritten(true).build();
         }
 
+        boolean altered =
+                command.getColumns().getCatalogVersion() > record.getColumns().getCatalogVersion();
+        if (altered) {
+            record = record.toBuilder().setColumns(command.getColumns()).build();
+        }
+
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
-        boolean recordChanged =
-                branched || firstWritten || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
+        boolean recordChanged = branched
+                || firstWritten
+                || altered
+                || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
         new ChangeWriter(store, before, stored, tail, watcher).write(writes, batch -> {
             if (recordChanged) {
                 saveRecord(batch);

@@ -5,8 +5,14 @@ import java.util.List;
 
 /** What became of one attempt at a request. Unless it was committed, the attempt wrote nothing. */
 public sealed interface WriteResult {
-    /** For each mutation its commit timestamp, or 0 if its condition did not hold. */
+    /**
+     * For each mutation its commit timestamp, 0 if its condition did not hold, or the negated number of its refusal. Those
+     * that the entry had no room for are missing at the end.
+     */
     record Committed(List<Long> timestamps) implements WriteResult {}
+
+    /** The requests before it in its entry have read as many bytes of rows as one entry may. */
+    record LeftOut() implements WriteResult {}
 
     /** Some key is not the tablet's, or the node does not lead it. */
     record Elsewhere() implements WriteResult {}

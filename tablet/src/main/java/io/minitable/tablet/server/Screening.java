@@ -1,0 +1,75 @@
+package io.minitable.tablet.server;
+
+import com.google.protobuf.ByteString;
+import io.minitable.core.MinitableException;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.Mutation.Refusal;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.tablet.state.Mutations;
+import java.time.Instant;
+import java.util.function.UnaryOperator;
+
+/**
+ * Makes a request ready for the log. Its mutations may be those of many callers, so each is judged by itself. One that is refused
+ * stays in the request without its value, so that the tablet remembers that, and no late copy can apply it.
+ */
+final class Screening {
+    private final TableSchema schema;
+    private final AddedColumns added;
+    private int spareBytes;
+
+    private Screening(TableSchema schema, Instant now, int spareBytes) {
+        this.schema = schema;
+        this.added = new AddedColumns(schema, now);
+        this.spareBytes = spareBytes;
+    }
+
+    static WriteRequest forFullDisk(WriteRequest request) {
+        return each(request, mutation -> Mutations.removes(mutation) ? mutation : refused(mutation, Refusal.DISK_FULL));
+    }
+
+    /** For a sender that may know the table by its earlier columns. */
+    static WriteRequest forColumns(WriteRequest request, TableSchema schema, Instant now) {
+        // Half of the room is left for the longer headers.
+        int spareBytes = (WriteService.MAX_REQUEST_BYTES - request.getSerializedSize()) / 2;
+        return each(request, new Screening(schema, now, spareBytes)::fit);
+    }
+
+    private Mutation fit(Mutation mutation) {
+        // Such a value would be acknowledged and never be read, even if its writer means a new column of the same name.
+        if (schema.fillsDroppedColumn(mutation.getValue())) {
+            return refused(mutation, Refusal.DROPPED_COLUMN);
+        }
+        if (mutation.getKind() != Mutation.Kind.PUT && mutation.getKind() != Mutation.Kind.INSERT) {
+            return mutation;
+        }
+        try {
+            ByteString row = added.fill(mutation.getValue());
+            int addedBytes = row.size() - mutation.getValue().size();
+            if (addedBytes > spareBytes) {
+                return refused(mutation, Refusal.NO_DEFAULT);
+            }
+            spareBytes -= addedBytes;
+            return addedBytes == 0
+                    ? mutation
+                    : mutation.toBuilder().setValue(row).build();
+        } catch (MinitableException _) {
+            return refused(mutation, Refusal.NO_DEFAULT);
+        }
+    }
+
+    private static WriteRequest each(WriteRequest request, UnaryOperator<Mutation> change) {
+        WriteRequest.Builder changed = request.toBuilder().clearMutations();
+        request.getMutationsList().forEach(mutation -> changed.addMutations(change.apply(mutation)));
+        return changed.build();
+    }
+
+    private static Mutation refused(Mutation mutation, Refusal refusal) {
+        return mutation.toBuilder()
+                .setKind(Mutation.Kind.CHECK)
+                .clearValue()
+                .setRefusal(refusal)
+                .build();
+    }
+}

@@ -1,0 +1,244 @@
+package io.minitable.tablet;
+
+import static io.minitable.tablet.Requests.TABLE;
+import static io.minitable.tablet.Requests.TABLET;
+import static io.minitable.tablet.Requests.key;
+import static io.minitable.tablet.Requests.mutation;
+import static io.minitable.tablet.Requests.value;
+import static io.minitable.tablet.VirtualServers.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Row;
+import io.minitable.client.Table;
+import io.minitable.client.Write;
+import io.minitable.client.WriteResult;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.TabletServerReport;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.methods.RoutingMethods;
+import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.simulation.VirtualProcess;
+import io.minitable.tablet.VirtualServers.Server;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The Java client against real tablet servers: what one write of a shared request means for the others, and for its copies. */
+class ClientWritesTest {
+    private static final TableSchema SCHEMA = TableSchema.of(
+            List.of(
+                    Column.of("id", ColumnType.BIGINT),
+                    Column.of("note", ColumnType.TEXT),
+                    Column.of("body", ColumnType.TEXT)),
+            "id");
+    private static final String LARGE = "x".repeat(600_000);
+
+    private final VirtualServers cluster = new VirtualServers(Map.of());
+    private final VirtualProcess directory = cluster.world.start("directory", Settings.defaults());
+    private final MinitableClient client = MinitableClient.on(
+            cluster.world.start("client", Settings.defaults()),
+            List.of(directory.self().getAddress()),
+            ClientOptions.DEFAULTS);
+    private final Table table = open(SCHEMA);
+
+    @BeforeEach
+    void serveTheRoute() {
+        LocateResponse routes = LocateResponse.newBuilder()
+                .addRoutes(TabletRoute.newBuilder()
+                        .setTableId(TABLE)
+                        .setTabletId(TABLET)
+                        .setKeys(Messages.of(KeyRange.ALL))
+                        .addAllReplicas(VirtualServers.nodes(cluster.servers.subList(0, 3))))
+                .build();
+        directory.rpc().serve(RoutingMethods.LOCATE, _ -> CompletableFuture.completedFuture(routes));
+        cluster.write(List.of(mutation(Mutation.Kind.PUT, 1, value("", LARGE))));
+    }
+
+    private Table open(TableSchema schema) {
+        return client.table(
+                new Catalog.Table(TableDescriptor.newBuilder().setId(TABLE).build(), schema));
+    }
+
+    private void alterTo(TableSchema schema) {
+        CatalogState catalog = CatalogState.newBuilder()
+                .setVersion(2)
+                .addTables(TableDescriptor.newBuilder()
+                        .setId(TABLE)
+                        .setAlteredVersion(2)
+                        .setSchema(Messages.of(schema)))
+                .build();
+        cluster.servers.forEach(server -> server.cluster.publish(catalog));
+        cluster.world.runFor(Duration.ofSeconds(1));
+    }
+
+    private static Write put(long key) {
+        return Write.put(key(key), value("small", "small"));
+    }
+
+    private static Write enlarge(long key) {
+        return Write.update(key(key), value(LARGE));
+    }
+
+    private List<String> outcomes(List<CompletableFuture<WriteResult>> results) {
+        return results.stream()
+                .map(result -> cluster.world.await(result.handle((done, failure) -> failure == null
+                        ? (done.applied() ? "applied" : "missed")
+                        : MinitableException.from(failure).state().code())))
+                .toList();
+    }
+
+    private Optional<Row> read(Table from, long key) {
+        return cluster.world.await(from.get(key(key)));
+    }
+
+    private void fillDisk() {
+        cluster.leader(0).memory().setFreeBytes(400 << 20);
+        cluster.until(() -> cluster.reports.stream().anyMatch(TabletServerReport::getDiskFull));
+    }
+
+    @Test
+    void anUpdateThatMakesTooLargeARowFailsAlone() {
+        assertThat(outcomes(table.writeAll(List.of(put(0), enlarge(1), put(2)))))
+                .containsExactly("applied", "54000", "applied");
+        assertThat(read(table, 1).orElseThrow().get("note")).isEqualTo("");
+        assertThat(read(table, 2)).isPresent();
+    }
+
+    @Test
+    void inAListInOrderItFailsOnlyThoseBehindIt() {
+        assertThat(outcomes(table.writeInOrder(List.of(put(0), enlarge(1), put(2)))))
+                .containsExactly("applied", "54000", "54000");
+        assertThat(read(table, 0)).isPresent();
+        assertThat(read(table, 2)).isEmpty();
+    }
+
+    @Test
+    void aFullDiskTakesTheDeletesThatShareARequestWithPuts() {
+        fillDisk();
+
+        assertThat(outcomes(table.writeAll(List.of(put(0), Write.delete(key(1)), put(2)))))
+                .containsExactly("53100", "applied", "53100");
+        assertThat(cluster.leader(0).rowsAround(0)).isEmpty();
+    }
+
+    @Test
+    void aCopyOfAnUpdateThatWasTooLargeIsRefusedByTheNextLeaderToo() {
+        WriteRequest update = cluster.next(List.of(mutation(Mutation.Kind.UPDATE, 1, value(LARGE))));
+        var _ = cluster.send(cluster.leader(0), TabletMethods.WRITE, update);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        assertThat(outcomes(table.writeAll(List.of(put(1))))).containsExactly("applied");
+        cluster.lead(0, cluster.follower(0));
+
+        assertThat(cluster.write(update)).containsExactly((long) -Mutation.Refusal.ROW_TOO_LARGE_VALUE);
+        assertThat(read(table, 1).orElseThrow().get("note")).isEqualTo("small");
+    }
+
+    @Test
+    void aCopyOfAnAttemptThatWasTurnedAwayIsTurnedAwayAndARetryIsNot() {
+        WriteRequest.Builder put = cluster.next(Requests.puts(0, 1, "a")).toBuilder();
+        fillDisk();
+        assertFails(() -> cluster.write(put.setAttempt(1).build()), SqlState.DISK_FULL);
+        cluster.leader(0).memory().setFreeBytes(Long.MAX_VALUE);
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertFails(() -> cluster.write(put.setAttempt(1).build()), SqlState.DISK_FULL);
+        assertThat(cluster.write(put.setAttempt(2).build())).singleElement().matches(timestamp -> timestamp > 0);
+    }
+
+    @Test
+    void aLateCopyIsRefusedByTheTimeAtWhichItsClientGaveItUp() {
+        WriteRequest late = cluster.next(Requests.puts(0, 1, "late"));
+        long now = cluster.led(0).lastEntry();
+        cluster.write(Requests.request(2, 1, Requests.put(0, "newer")).toBuilder()
+                .setFirstSentTimestamp(now)
+                .setGivenUpBefore(late.getFirstSentTimestamp() + 1)
+                .build());
+
+        assertThat(cluster.call(cluster.leader(0), TabletMethods.WRITE, late).hasTooOldAt())
+                .isTrue();
+    }
+
+    @Test
+    void aServerThatHasNoCatalogYetRefusesValuesForADroppedColumn() {
+        alterTo(SCHEMA.withColumn(2, SCHEMA.columns().get(2).asDropped(2)));
+        cluster.servers.forEach(Server::losePower);
+        cluster.servers.forEach(Server::restart);
+        assertThat(cluster.leader(0).cluster.catalog().tables()).isEmpty();
+
+        assertThat(outcomes(table.writeAll(List.of(put(0), Write.put(key(2), value("only a note"))))))
+                .containsExactly("42703", "applied");
+    }
+
+    @Test
+    void aColumnThatWasAddedLaterGetsTheDefaultThatItHasNow() {
+        TableSchema altered = SCHEMA.withColumn(new Column("size", ColumnType.BIGINT, true, 0L).withDefaultSql("1"))
+                .withColumn(new Column("kind", ColumnType.TEXT, false, "kept"))
+                .withColumn(new Column("was", ColumnType.TEXT, false, "dropped").withDefaultSql("NULL"))
+                .withColumn(new Column("seen", ColumnType.TIMESTAMPTZ, false, Instant.EPOCH).withDefaultSql("now()"));
+        alterTo(altered);
+        Instant before = Micros.toInstant(cluster.led(0).lastEntry());
+
+        assertThat(outcomes(List.of(table.write(put(0)), table.update(key(1), Map.of("note", "new")))))
+                .containsOnly("applied");
+
+        Row added = read(open(altered), 0).orElseThrow();
+        assertThat(added.values()).startsWith(0L, "small", "small", 1L, "kept", null);
+        assertThat((Instant) added.get("seen")).isBetween(before, Micros.toInstant(added.commitTimestamp()));
+        assertThat(read(open(altered), 1).orElseThrow().values()).endsWith(0L, "kept", "dropped", Instant.EPOCH);
+    }
+
+    @Test
+    void aRowIsRefusedIfANewColumnNeedsAValueAndHasNoDefault() {
+        alterTo(SCHEMA.withColumn(new Column("size", ColumnType.BIGINT, true, 0L).withDefaultSql("NULL")));
+
+        assertThat(outcomes(table.writeAll(List.of(put(0), Write.delete(key(1))))))
+                .containsExactly("0A000", "applied");
+    }
+
+    @Test
+    void anEntryTakesOnlyAFewMegabytesOfRowsAndTheRestFollowInOrder() {
+        int rows = 40;
+        LongStream.range(0, rows)
+                .forEach(key -> cluster.write(List.of(mutation(Mutation.Kind.PUT, key, value("", LARGE)))));
+        List<Write> updates = LongStream.range(0, rows)
+                .mapToObj(key -> Write.update(key(key), value("first")))
+                .toList();
+
+        var first = table.writeAll(updates);
+        cluster.world.runFor(Duration.ofMillis(1));
+        var second = table.writeUntilMiss(updates.reversed().stream()
+                .map(update -> Write.update(update.key(), value("second")))
+                .toList());
+
+        assertThat(outcomes(first)).containsOnly("applied");
+        assertThat(outcomes(second)).containsOnly("applied");
+        assertThat(first.stream().map(result -> result.join().commitTimestamp()).distinct())
+                .hasSizeGreaterThanOrEqualTo(rows * LARGE.length() / (5 << 20));
+        assertThat(second).map(result -> result.join().commitTimestamp()).isSorted();
+        for (long key = 0; key < rows; key++) {
+            assertThat(read(table, key).orElseThrow().get("note")).isEqualTo("second");
+        }
+    }
+}
