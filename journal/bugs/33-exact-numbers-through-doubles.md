@@ -14,7 +14,8 @@ A sample, which first tries doubles, runs again if the terms of a difference can
 
 **Cost.** Not measured. A variance of a numeric of over 14 digits takes three or six more sums, and runs in DuckDB on samples.
 
-**Left.** Large quotients of both signs that cancel inside one sum on a sample, or inside an aggregate of `DISTINCT` quotients, can leave a double with fewer right digits than the guard assumes.
+**Left.** Large quotients of both signs that cancel inside one sum, on a sample or with `DISTINCT`, can leave a double with fewer right digits than the guard assumes.
+A test of each row would keep all sums of quotients out of the sample executor. `quotientsThatCancelInsideASumAreExactOnASample` is expected to fail.
 Arrays of quotients are compared as doubles, now with the notice.
 
 **Tests.** In `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.

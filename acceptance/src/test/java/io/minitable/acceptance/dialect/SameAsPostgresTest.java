@@ -1,5 +1,6 @@
 package io.minitable.acceptance.dialect;
 
+import io.minitable.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -364,6 +365,7 @@ class SameAsPostgresTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             round(stddev_pop(distinct id / 3.0), 20); has only 15 digits
+            round(stddev(distinct (id + 1e18) / 2.0), 2); has only 15 digits
             round(sum(distinct id / 6.0));         too near a boundary
             floor(sum(distinct id / 6.0) * 2);     too near a boundary
             sum(distinct id / 6.0) >= 0.5;         too near a boundary
@@ -403,6 +405,18 @@ class SameAsPostgresTest {
                         "select round(sum((id + 1e17) / 2.0) - count(*) * 5e16, 2) from mixed",
                         "select round(stddev((id * 10 + 10000000000000000) / 2.0), 2), round(stddev_pop(id / 3.0), 20) from mixed",
                         "select (sum((id + 1e17) / 2.0) - count(*) * 5e16)::float8, (max((id + 1e17) / 2.0) - 5e16)::float8 from mixed"));
+    }
+
+    @Test
+    @KnownBug(value = "on a sample, large quotients that cancel inside a sum leave wrong digits", failsWith = "column 1 differs")
+    void quotientsThatCancelInsideASumAreExactOnASample() throws SQLException {
+        assertSameText(Reading.WHOLE_SAMPLE, List.of("select round(sum((id + 1e18) / 2.0 * (1 - id % 2 * 2)), 2) from mixed"));
+    }
+
+    @Test
+    @KnownBug(value = "a numeric cannot have more than 38 digits", failsWith = "Overflow")
+    void aProductMayHaveMoreThan38Digits() throws SQLException {
+        assertSameText(Reading.SOURCE, List.of("select sum(w * w) from mixed"));
     }
 
     /** The executor holds 18 digits, so the last row sends the query to DuckDB after some pages have gone out. */

@@ -130,7 +130,7 @@ final class CompareExactly {
 
     /**
      * A variance in doubles is only as good as the last digits of its values. If they are large, it fails, and so is worked out
-     * exactly in a second run.
+     * exactly in a second run. One of distinct values cannot be, and fails again.
      */
     private Scalar withSmallValues(Scalar part) {
         if (part instanceof Scalar.Window window) {
@@ -141,9 +141,7 @@ final class CompareExactly {
                     window.frame());
         }
         return !estimated
-                        && effort == Effort.FUNCTIONS
-                        && part instanceof Scalar.Aggregate spread
-                        && Aggregates.SPREADS.contains(spread.name())
+                        && part instanceof Scalar.Aggregate spread && (effort == Effort.FUNCTIONS || spread.distinct()) && Aggregates.SPREADS.contains(spread.name())
                 ? spread.map(value -> value.type().isFloatingNumeric()
                         ? PlanFunction.CERTAIN_BELOW.call(value.type(), value, Numbers.real(LARGE_VALUE))
                         : value)
