@@ -1,12 +1,12 @@
 package io.minitable.acceptance.dialect;
 
-import io.minitable.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -408,9 +408,12 @@ class SameAsPostgresTest {
     }
 
     @Test
-    @KnownBug(value = "on a sample, large quotients that cancel inside a sum leave wrong digits", failsWith = "column 1 differs")
+    @KnownBug(
+            value = "on a sample, large quotients that cancel inside a sum leave wrong digits",
+            failsWith = "column 1 differs")
     void quotientsThatCancelInsideASumAreExactOnASample() throws SQLException {
-        assertSameText(Reading.WHOLE_SAMPLE, List.of("select round(sum((id + 1e18) / 2.0 * (1 - id % 2 * 2)), 2) from mixed"));
+        assertSameText(
+                Reading.WHOLE_SAMPLE, List.of("select round(sum((id + 1e18) / 2.0 * (1 - id % 2 * 2)), 2) from mixed"));
     }
 
     @Test

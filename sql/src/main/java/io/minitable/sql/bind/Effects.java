@@ -5,8 +5,11 @@ import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Expression.Call;
 import io.minitable.sql.syntax.FromItem;
 import io.minitable.sql.syntax.Query;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 
 /** {@code set_config} runs while its statement is bound, so it is allowed only where the statement is sure to reach it. */
@@ -36,17 +39,21 @@ final class Effects {
                         && table.name().name().equals("pg_settings");
     }
 
-    private void allowIn(Expression expression) {
-        switch (expression) {
-            case Call call
-            when !call.name().name().equals("coalesce") && call.filter() == null -> {
-                reached.add(call);
-                call.arguments().forEach(this::allowIn);
+    /** It does not recurse, since the depth of the expression has not been checked yet. */
+    private void allowIn(Expression item) {
+        Queue<Expression> waiting = new ArrayDeque<>(List.of(item));
+        while (!waiting.isEmpty()) {
+            switch (waiting.remove()) {
+                case Call call
+                when !call.name().name().equals("coalesce") && call.filter() == null -> {
+                    reached.add(call);
+                    waiting.addAll(call.arguments());
+                }
+                case Expression.Cast cast -> waiting.add(cast.value());
+                case Expression.Operator operator
+                when !operator.name().matches("and|or") -> waiting.addAll(operator.operands());
+                default -> {}
             }
-            case Expression.Cast cast -> allowIn(cast.value());
-            case Expression.Operator operator
-            when !operator.name().matches("and|or") -> operator.operands().forEach(this::allowIn);
-            default -> {}
         }
     }
 

@@ -141,7 +141,9 @@ final class CompareExactly {
                     window.frame());
         }
         return !estimated
-                        && part instanceof Scalar.Aggregate spread && (effort == Effort.FUNCTIONS || spread.distinct()) && Aggregates.SPREADS.contains(spread.name())
+                        && part instanceof Scalar.Aggregate spread
+                        && (effort == Effort.FUNCTIONS || spread.distinct())
+                        && Aggregates.SPREADS.contains(spread.name())
                 ? spread.map(value -> value.type().isFloatingNumeric()
                         ? PlanFunction.CERTAIN_BELOW.call(value.type(), value, Numbers.real(LARGE_VALUE))
                         : value)
