@@ -17,3 +17,4 @@ is not in the log. For those, attempts are numbered, and a server gives a copy o
 takes refusals as uncertain in runs that repeat packets.
 
 **Test.** `ClientWritesTest.aCopyOfAnUpdateThatWasTooLargeIsRefusedByTheNextLeaderToo` and `aCopyOfAnAttemptThatWasTurnedAwayIsTurnedAwayAndARetryIsNot`.
+`aCopyOfAnAttemptThatWasTurnedAwayIsNotAppliedAfterARestart` is expected to fail.

@@ -15,3 +15,4 @@
 **What is left.** `ALTER TABLE` does not wait for that entry. A tablet that has no leader from then until its servers restart without controllers still takes such values.
 
 **Test.** `ClientWritesTest.aServerThatHasNoCatalogYetRefusesValuesForADroppedColumn`.
+`aTabletThatStoppedAsAColumnWasDroppedRefusesValuesForIt` is expected to fail.

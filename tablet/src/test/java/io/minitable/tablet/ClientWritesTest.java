@@ -7,6 +7,7 @@ import static io.minitable.tablet.Requests.mutation;
 import static io.minitable.tablet.Requests.value;
 import static io.minitable.tablet.VirtualServers.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
@@ -34,16 +35,26 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.simulation.VirtualProcess;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.Defaults;
+import io.minitable.sql.syntax.TypeName;
 import io.minitable.tablet.VirtualServers.Server;
+import io.minitable.testing.KnownBug;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The Java client against real tablet servers: what one write of a shared request means for the others, and for its copies. */
 class ClientWritesTest {
@@ -82,6 +93,11 @@ class ClientWritesTest {
     }
 
     private void alterTo(TableSchema schema) {
+        publish(schema);
+        cluster.world.runFor(Duration.ofSeconds(1));
+    }
+
+    private void publish(TableSchema schema) {
         CatalogState catalog = CatalogState.newBuilder()
                 .setVersion(2)
                 .addTables(TableDescriptor.newBuilder()
@@ -90,7 +106,6 @@ class ClientWritesTest {
                         .setSchema(Messages.of(schema)))
                 .build();
         cluster.servers.forEach(server -> server.cluster.publish(catalog));
-        cluster.world.runFor(Duration.ofSeconds(1));
     }
 
     private static Write put(long key) {
@@ -207,6 +222,98 @@ class ClientWritesTest {
         assertThat(added.values()).startsWith(0L, "small", "small", 1L, "kept", null);
         assertThat((Instant) added.get("seen")).isBetween(before, Micros.toInstant(added.commitTimestamp()));
         assertThat(read(open(altered), 1).orElseThrow().values()).endsWith(0L, "kept", "dropped", Instant.EPOCH);
+    }
+
+    /** The values that two new rows get in a column that the open table does not know. */
+    private List<Object> defaultsOf(ColumnType type, String sql) {
+        TableSchema altered = SCHEMA.withColumn(Column.of("added", type).withDefaultSql(sql));
+        alterTo(altered);
+        assertThat(outcomes(table.writeAll(List.of(put(2), put(3))))).containsOnly("applied");
+        return LongStream.of(2, 3)
+                .mapToObj(key -> read(open(altered), key).orElseThrow().get("added"))
+                .toList();
+    }
+
+    static Stream<Arguments> constants() {
+        return Stream.of(
+                arguments(ColumnType.INTEGER, -1),
+                arguments(ColumnType.DOUBLE, -0.5),
+                arguments(ColumnType.BOOLEAN, true),
+                arguments(ColumnType.TEXT, "it's"),
+                arguments(ColumnType.DATE, LocalDate.EPOCH),
+                arguments(ColumnType.TIMESTAMPTZ, Instant.EPOCH),
+                arguments(Binder.columnType(new TypeName("numeric", List.of(6, 2), false)), new BigDecimal("-1.50")),
+                arguments(Binder.columnType(new TypeName("varchar", List.of(3), false)), "ab"),
+                arguments(Binder.columnType(new TypeName("bpchar", List.of(3), false)), "ab "),
+                arguments(Binder.columnType(new TypeName("jsonb", List.of(), false)), "{}"),
+                arguments(Binder.columnType(new TypeName("text", List.of(), true)), List.of("a", "b")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("constants")
+    void aConstantDefaultOfAnyTypeIsFilledIn(ColumnType type, Object value) {
+        assertThat(defaultsOf(type, Defaults.literal(Column.of("added", type), value)))
+                .containsExactly(value, value);
+    }
+
+    static Stream<Arguments> expressions() {
+        return Stream.of(
+                arguments(ColumnType.UUID, "gen_random_uuid()", 2),
+                arguments(ColumnType.DOUBLE, "1 + random()", 2),
+                arguments(ColumnType.TIMESTAMPTZ, "clock_timestamp()", 1),
+                arguments(ColumnType.TIMESTAMPTZ, "now() + interval '1 day'", 1),
+                arguments(ColumnType.TIMESTAMP, "now()", 1),
+                arguments(ColumnType.DATE, "current_date", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("expressions")
+    void aDefaultThatIsAnExpressionIsComputed(ColumnType type, String sql, int distinctValues) {
+        assertThat(defaultsOf(type, sql).stream().distinct())
+                .doesNotContainNull()
+                .hasSize(distinctValues);
+    }
+
+    @Test
+    @KnownBug(value = "A tablet server refuses a row that lacks a default which needs DuckDB", failsWith = "0A000")
+    void aDefaultThatNeedsTheEngineIsComputed() {
+        assertThat(defaultsOf(ColumnType.TEXT, "md5(random()::text)")).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @KnownBug(
+            value = "A tablet that stops before it has logged a DROP COLUMN takes values for it until it has a catalog",
+            failsWith = "a value for a dropped column")
+    void aTabletThatStoppedAsAColumnWasDroppedRefusesValuesForIt() {
+        publish(SCHEMA.withColumn(2, SCHEMA.columns().get(2).asDropped(2)));
+        cluster.servers.forEach(Server::losePower);
+        cluster.servers.forEach(Server::restart);
+
+        assertThat(outcomes(table.writeAll(List.of(put(0)))))
+                .as("a value for a dropped column")
+                .containsExactly("42703");
+    }
+
+    @Test
+    @KnownBug(
+            value = "A server forgets the attempts that it turned away when it restarts",
+            failsWith = "the row of a refused write")
+    void aCopyOfAnAttemptThatWasTurnedAwayIsNotAppliedAfterARestart() {
+        WriteRequest put =
+                cluster.next(Requests.puts(0, 1, "a")).toBuilder().setAttempt(1).build();
+        Server server = cluster.leader(0);
+        fillDisk();
+        assertFails(() -> cluster.write(put), SqlState.DISK_FULL);
+        server.memory().setFreeBytes(Long.MAX_VALUE);
+        server.losePower();
+        server.restart();
+        cluster.world.runFor(Duration.ofSeconds(5));
+        cluster.lead(0, server);
+
+        var _ = cluster.send(server, TabletMethods.WRITE, put);
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(read(table, 0)).as("the row of a refused write").isEmpty();
     }
 
     @Test

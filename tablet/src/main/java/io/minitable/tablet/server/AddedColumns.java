@@ -10,7 +10,11 @@ import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.execute.RowExpressions;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Name;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -19,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +34,13 @@ import org.jspecify.annotations.Nullable;
 final class AddedColumns implements Namespace {
     private final TableSchema schema;
     private final Instant now;
+    private final RandomGenerator random;
 
     /** By position, for the defaults that are the same in each row. */
     private final Map<Integer, @Nullable Object> stable = new HashMap<>();
 
-    AddedColumns(TableSchema schema, Instant now) {
+    AddedColumns(TableSchema schema, Instant now, RandomGenerator random) {
+        this.random = random;
         this.schema = schema;
         this.now = now;
     }
@@ -56,13 +64,34 @@ final class AddedColumns implements Namespace {
         }
         Column column = schema.columns().get(position);
         BoundQuery query = Defaults.query(column, this, 1);
-        Object value = RowExpressions.constantRows(query.relation(), query.variables())
+        Object value = RowExpressions.constantRows(Trees.replaceAll(query.relation(), this::drawn), query.variables())
                 .orElseThrow(() -> SqlState.FEATURE_NOT_SUPPORTED.error("the default needs a gateway"))
                 .getFirst()[0];
-        if (!Defaults.isVolatile(column, this)) {
+        if (!Trees.containsScalar(query.relation(), Scalars::isVolatile)) {
             stable.put(position, value);
         }
         return value;
+    }
+
+    /** Gives a volatile call its value for one row, since the evaluator leaves those to the engine. */
+    private Scalar drawn(Scalar scalar) {
+        if (!(scalar instanceof Scalar.Call call)) {
+            return scalar;
+        }
+        if (PlanFunction.DRAW.is(call)) {
+            return drawn(call.arguments().getFirst());
+        }
+        return switch (call.name()) {
+            case "random" -> new Scalar.Constant(random.nextDouble(), scalar.type());
+            case "gen_random_uuid" -> new Scalar.Constant(randomUuid(), scalar.type());
+            case "clock_timestamp" -> new Scalar.Constant(now, scalar.type());
+            default -> scalar;
+        };
+    }
+
+    /** Of version 4. {@link UUID#randomUUID} would not draw from the node's environment. */
+    private UUID randomUuid() {
+        return new UUID((random.nextLong() & ~0xF000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.state.Mutations;
 import java.time.Instant;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 
 /**
  * Makes a request ready for the log. Its mutations may be those of many callers, so each is judged by itself. One that is refused
@@ -19,9 +20,9 @@ final class Screening {
     private final AddedColumns added;
     private int spareBytes;
 
-    private Screening(TableSchema schema, Instant now, int spareBytes) {
+    private Screening(TableSchema schema, AddedColumns added, int spareBytes) {
         this.schema = schema;
-        this.added = new AddedColumns(schema, now);
+        this.added = added;
         this.spareBytes = spareBytes;
     }
 
@@ -30,10 +31,10 @@ final class Screening {
     }
 
     /** For a sender that may know the table by its earlier columns. */
-    static WriteRequest forColumns(WriteRequest request, TableSchema schema, Instant now) {
+    static WriteRequest forColumns(WriteRequest request, TableSchema schema, Instant now, RandomGenerator random) {
         // Half of the room is left for the longer headers.
         int spareBytes = (WriteService.MAX_REQUEST_BYTES - request.getSerializedSize()) / 2;
-        return each(request, new Screening(schema, now, spareBytes)::fit);
+        return each(request, new Screening(schema, new AddedColumns(schema, now, random), spareBytes)::fit);
     }
 
     private Mutation fit(Mutation mutation) {

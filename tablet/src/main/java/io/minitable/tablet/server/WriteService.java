@@ -122,7 +122,7 @@ public final class WriteService {
         }
         Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
         return TableColumns.of(replica.tablet().record(), cluster.catalog())
-                .map(schema -> Screening.forColumns(request, schema, now))
+                .map(schema -> Screening.forColumns(request, schema, now, environment.random()))
                 .orElse(request);
     }
 
