@@ -9,10 +9,12 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
+import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.simulation.World;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -28,13 +30,14 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AdmissionTest {
     private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("url", ColumnType.TEXT)), "url");
+    private static final Catalog.Table TABLE =
+            new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA);
 
     private final ServerSocket controller = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"));
     private final MinitableClient client = MinitableClient.connect(
             List.of("127.0.0.1:" + controller.getLocalPort()),
             ClientOptions.DEFAULTS.withMaxPendingBytes(1).withTimeout(Duration.ofSeconds(1)));
-    private final Table table =
-            client.table(new Catalog.Table(TableDescriptor.newBuilder().setId(1).build(), SCHEMA));
+    private final Table table = client.table(TABLE);
     private final List<Write> writes =
             Stream.of("a", "b", "c").map(key -> Write.delete(table.key(key))).toList();
 
@@ -82,7 +85,12 @@ class AdmissionTest {
     @Test
     void aCallThatWaitsForRoomEndsWithItsCheck() {
         MinitableException timeout = SqlState.QUERY_CANCELED.error("too long");
-        Table impatient = table.interruptedBy(() -> {
+        // This world never runs, so the first write keeps the room for good.
+        MinitableClient stuck = MinitableClient.on(
+                new World(1).start("client", Settings.defaults()),
+                List.of("controller"),
+                ClientOptions.DEFAULTS.withMaxPendingBytes(1));
+        Table impatient = stuck.table(TABLE).interruptedBy(() -> {
             throw timeout;
         });
 
