@@ -61,6 +61,7 @@ public final class NodeAgent implements Cluster, Role {
     private final Counter failedHeartbeats;
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
+    private boolean lookedAside;
     private int quickHeartbeatsLeft = MAX_QUICK_HEARTBEATS;
     private volatile String lastComplaint = "";
     private long lastComplaintNanos;
@@ -129,6 +130,7 @@ public final class NodeAgent implements Cluster, Role {
         if (!stopped) {
             disk.call(memory::setAside).whenComplete((found, failure) -> {
                 setAside = failure == null ? found : setAside;
+                lookedAside |= failure == null;
                 environment.loop().schedule(ASIDE_INTERVAL, this::lookAside);
             });
         }
@@ -167,6 +169,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setCatalogVersion(catalog.current().version())
                 .setRememberedVersion(catalog.remembered().getVersion())
                 .addAllSetAside(setAside)
+                .setYetToLook(!lookedAside)
                 .putAllDetours(environment.rpc().detours())
                 .build();
         return controllers

@@ -52,14 +52,15 @@ public record Timeline(long run, long epoch, long startNanos, long startMicros, 
 
     /**
      * Starts again when nobody knows how much time has passed: above all that was given out, and at the witnesses'
-     * median date if that is later. Of two dates it takes the earlier, as a step forward can never be taken back.
+     * median date if there is one and it is later. Of two dates it takes the earlier, as a step forward can never be taken back.
      */
     public static Timeline afterBreak(ClockState last, List<Witness> witnesses, long nowNanos, long runId) {
         List<Long> dates = witnesses.stream()
                 .map(witness -> witness.wallClockMicros() + (nowNanos - witness.askedNanos()) / 1_000)
                 .sorted()
                 .toList();
-        long start = Math.max(last.getCeilingMicros() + OVERRUN_MICROS, dates.get((dates.size() - 1) / 2));
+        long date = dates.isEmpty() ? 0 : dates.get((dates.size() - 1) / 2);
+        long start = Math.max(last.getCeilingMicros() + OVERRUN_MICROS, date);
         return new Timeline(runId, last.getEpoch() + 1, nowNanos, start, start);
     }
 

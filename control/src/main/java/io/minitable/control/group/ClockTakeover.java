@@ -5,6 +5,7 @@ import io.minitable.control.leader.ControlLog;
 import io.minitable.control.state.ControlState;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.rpc.Environment;
 import java.util.List;
@@ -28,12 +29,15 @@ final class ClockTakeover {
         this.state = state;
     }
 
-    CompletableFuture<Timeline> run(ControlLog log) {
+    /** The founders count only while the cluster has no id. Until then the members do not change, but by a force. */
+    CompletableFuture<Timeline> run(ControlLog log, List<NodeRef> founders) {
         long askedNanos = environment.loop().nanoTime();
         return continued(witnesses(List.of(probes.describeSelf().build()), askedNanos))
                 .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> probes.askAll().thenApply(answers -> choose(witnesses(answers, askedNanos))))
-                .thenCompose(timeline -> commit(timeline, log));
+                .orElseGet(() -> probes.askAll()
+                        .thenApply(answers -> choose(
+                                witnesses(answers, askedNanos), log.members().size())))
+                .thenCompose(timeline -> commit(timeline, clusterId(founders), log));
     }
 
     /** Asks for the date on which most controllers agree, if they do. */
@@ -48,23 +52,30 @@ final class ClockTakeover {
         return Timeline.continued(state.clock(), witnesses, environment.loop().nanoTime());
     }
 
-    private Timeline choose(List<Timeline.Witness> witnesses) {
+    private Timeline choose(List<Timeline.Witness> witnesses, int members) {
         return continued(witnesses).orElseGet(() -> {
             if (witnesses.isEmpty() || (witnesses.size() <= probes.addresses().size() / 2 && state.clusterId() == 0)) {
                 throw SqlState.UNAVAILABLE.error("too few controllers told their date");
             }
             LOG.info("No controller knows the cluster's time, so it starts again from its ceiling or the date");
+            // A lone date may be wrong, and the clock never goes back. It leaps once most controllers agree on one.
             return Timeline.afterBreak(
                     state.clock(),
-                    witnesses,
+                    witnesses.size() > 1 || members == 1 ? witnesses : List.of(),
                     environment.loop().nanoTime(),
                     environment.random().nextLong());
         });
     }
 
-    private CompletableFuture<Timeline> commit(Timeline timeline, ControlLog log) {
+    /** A log that was copied before its first command has to come to the same id again. The founders' own are random. */
+    private long clusterId(List<NodeRef> founders) {
+        long sum = founders.stream().mapToLong(NodeRef::getId).sum();
+        return probes.folderClusterId() != 0 ? probes.folderClusterId() : Math.max(1, sum & Long.MAX_VALUE);
+    }
+
+    private CompletableFuture<Timeline> commit(Timeline timeline, long clusterId, ControlLog log) {
         ControlCommand.TakeOver.Builder command = ControlCommand.TakeOver.newBuilder()
-                .setClusterId(environment.random().nextLong(1, Long.MAX_VALUE))
+                .setClusterId(clusterId)
                 .setClock(timeline.state(environment.loop().nanoTime()));
         if (state.clusterId() != 0
                 && timeline.unbrokenSinceMicros() != state.clock().getUnbrokenSinceMicros()) {

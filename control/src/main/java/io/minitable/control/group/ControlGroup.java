@@ -12,6 +12,7 @@ import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.ControllerLog;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
@@ -38,6 +39,9 @@ public final class ControlGroup {
     private static final Duration RELAY_LIST_INTERVAL = Duration.ofSeconds(1);
     private static final int UPKEEPS_BETWEEN_COMPLAINTS = 100;
     private static final Duration HANDOVER_TIME = Duration.ofMillis(300);
+
+    /** How long a force waits for the other controllers, which may be starting too, to speak against it. */
+    private static final Duration FORCE_PATIENCE = Duration.ofSeconds(5);
 
     private final Environment environment;
     private final ControlState state;
@@ -69,9 +73,9 @@ public final class ControlGroup {
         if (!hasHistory()) {
             new Founding(environment, probes, this::hasHistory, this::found).attempt();
         }
-        replica()
-                .filter(group -> forceTokenOf(group).equals(Optional.of(forceToken)))
-                .ifPresent(this::force);
+        if (isToBeForced()) {
+            forceUnlessOutdated(environment.loop().nanoTime() + FORCE_PATIENCE.toNanos());
+        }
         environment.loop().every(UPKEEP_INTERVAL, this::keepUp);
         environment.loop().every(RELAY_LIST_INTERVAL, this::offerToRelay);
     }
@@ -108,9 +112,39 @@ public final class ControlGroup {
                 .filter(_ -> group.status().hasState());
     }
 
+    private boolean isToBeForced() {
+        return forceToken().equals(Optional.of(forceToken));
+    }
+
+    /** An old copy of this folder has the old token again. Only another controller can tell that it has been used. */
+    private void forceUnlessOutdated(long untilNanos) {
+        probes.askOthers().thenAccept(answers -> {
+            if (!isToBeForced()) {
+                LOG.warn("Not forced: the other controllers have brought this one up to date");
+                return;
+            }
+            ReplicatedGroup<ControlResult> group = replica().orElseThrow();
+            Optional<ProbeControllerResponse> later = answers.stream()
+                    .filter(answer -> !answer.getLog().getForceToken().isEmpty()
+                            && answer.getLog().getMembersIndex()
+                                    > group.members().getIndex())
+                    .findFirst();
+            if (later.isPresent()) {
+                LOG.warn(
+                        "Not forced: {} has a later history. Remove controller.force_recovery, or stop that controller first",
+                        later.get().getNode().getName());
+            } else if (answers.size() == probes.addresses().size() - 1
+                    || environment.loop().nanoTime() - untilNanos >= 0) {
+                force(group);
+            } else {
+                environment.loop().schedule(UPKEEP_INTERVAL, () -> forceUnlessOutdated(untilNanos));
+            }
+        });
+    }
+
     private void force(ReplicatedGroup<ControlResult> group) {
         LOG.warn("Forced by an operator: this controller goes on alone, and what only the others knew is lost");
-        leadership.noteLostHistory();
+        leadership.noteLostHistory(group.members());
         var _ = group.force();
     }
 
@@ -127,7 +161,7 @@ public final class ControlGroup {
         caughtUp = replica().map(group -> group.status().caughtUp()).orElse(false);
         replica().ifPresent(group -> {
             if (leadership.leader().isPresent()) {
-                replaceLostIdentities(group);
+                replaceVoters(group);
             }
             upkeepsWithoutLeader = group.leader().isPresent() ? 0 : upkeepsWithoutLeader + 1;
             if (upkeepsWithoutLeader % UPKEEPS_BETWEEN_COMPLAINTS == UPKEEPS_BETWEEN_COMPLAINTS - 1) {
@@ -144,6 +178,7 @@ public final class ControlGroup {
                 .setDamaged(status.damaged())
                 .addAllWaitingFor(
                         status.waitingFor().stream().map(NodeRef::getName).toList())
+                .setMembersIndex(group.members().getIndex())
                 .setForceToken(forceTokenOf(group).orElse(""))
                 .build();
     }
@@ -161,20 +196,35 @@ public final class ControlGroup {
                 forceTokenOf(group).orElse("missing, as it has lost its state"));
     }
 
-    /** The voters should be whoever last registered as a controller at each address of the join list. */
-    private void replaceLostIdentities(ReplicatedGroup<ControlResult> group) {
+    /**
+     * The voters should be whoever last registered as a controller at each address of the join list. One at another
+     * address gives way only once it is draining or gone, as leaders differ about the list while it is being changed.
+     */
+    private void replaceVoters(ReplicatedGroup<ControlResult> group) {
         Map<String, NodeRef> wanted = new TreeMap<>();
         List<NodeRef> voters = group.members().getVotersList();
         voters.forEach(voter -> wanted.put(voter.getAddress(), voter));
-        for (ControlContext.Member member : leadership.nodes(NodeRole.CONTROLLER)) {
+        List<ControlContext.Member> controllers = leadership.nodes(NodeRole.CONTROLLER);
+        for (ControlContext.Member member : controllers) {
             if (member.server().up()
                     && probes.addresses().contains(member.node().getAddress())) {
                 wanted.put(member.node().getAddress(), member.node());
             }
         }
+        List<NodeRef> staying = controllers.stream()
+                .filter(member -> !member.server().leaving())
+                .map(ControlContext.Member::node)
+                .toList();
+        if (probes.addresses().size() > 1) {
+            wanted.values()
+                    .removeIf(node -> !probes.addresses().contains(node.getAddress()) && !staying.contains(node));
+        }
         boolean settled = Members.all(group.members()).size() == wanted.size() && voters.containsAll(wanted.values());
         if (wanted.size() == probes.addresses().size() && !settled) {
             group.setVoters(List.copyOf(wanted.values()));
+        } else if (!staying.contains(environment.self()) && staying.size() >= voters.size()) {
+            // Its own list names it, so only another leader can give its place away.
+            var _ = handOver();
         }
     }
 

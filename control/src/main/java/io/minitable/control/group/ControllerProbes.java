@@ -71,6 +71,18 @@ public final class ControllerProbes {
         return ask(environment.rpc(), addresses);
     }
 
+    CompletableFuture<List<ProbeControllerResponse>> askOthers() {
+        String own = environment.self().getAddress();
+        return ask(
+                environment.rpc(),
+                addresses.stream().filter(address -> !address.equals(own)).toList());
+    }
+
+    /** The cluster that has accepted this data folder, or 0. */
+    long folderClusterId() {
+        return agent.id();
+    }
+
     /** The answers of these controllers that came in time. */
     public static CompletableFuture<List<ProbeControllerResponse>> ask(Rpc rpc, List<String> addresses) {
         List<CompletableFuture<Optional<ProbeControllerResponse>>> calls = addresses.stream()

@@ -15,11 +15,13 @@ import io.minitable.core.MinitableException;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
+import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.PluginBytes;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.replication.ReplicatedGroup;
+import io.minitable.replication.consensus.Members;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
@@ -51,6 +53,7 @@ public final class Leadership implements ControlContext {
     private @Nullable TermLog log;
     private volatile @Nullable Leader leader;
     private boolean historyLost;
+    private @Nullable GroupMembers beforeForce;
 
     public Leadership(Environment environment, ControlState state, ControllerProbes probes, ClusterClock ownClock) {
         this.environment = environment;
@@ -89,7 +92,8 @@ public final class Leadership implements ControlContext {
     }
 
     /** The next leadership is the first after a forced recovery. */
-    void noteLostHistory() {
+    void noteLostHistory(GroupMembers members) {
+        beforeForce = members;
         historyLost = true;
     }
 
@@ -101,7 +105,8 @@ public final class Leadership implements ControlContext {
                 ? termLog.propose(ControlCommand.newBuilder().setForceControllers(environment.wallClockMicros()))
                         .thenRun(() -> historyLost = false)
                 : Futures.done();
-        prepared.thenCompose(_ -> takeover.run(termLog)).whenComplete((timeline, failure) -> {
+        List<NodeRef> founders = beforeForce == null ? termLog.members() : Members.all(beforeForce);
+        prepared.thenCompose(_ -> takeover.run(termLog, founders)).whenComplete((timeline, failure) -> {
             if (failure == null) {
                 environment.loop().execute(() -> lead(termLog, timeline));
             } else {

@@ -8,9 +8,11 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.ReplicatedGroup;
+import io.minitable.replication.consensus.Members;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -56,6 +58,11 @@ final class TermLog implements ControlLog {
     @Override
     public CompletableFuture<Void> barrier() {
         return whileLeading(group::readBarrier);
+    }
+
+    @Override
+    public List<NodeRef> members() {
+        return Members.all(group.members());
     }
 
     /** Every call to the controllers may be repeated, so any doubt about the outcome sends the caller to try again. */

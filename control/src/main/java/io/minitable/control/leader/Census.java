@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletEntry;
@@ -14,17 +15,22 @@ final class Census {
     private final TabletTracker tablets;
     private final Map<Long, Integer> replicas = new HashMap<>();
     private final Map<Long, Integer> leaders = new HashMap<>();
+    private final Map<Long, Integer> belongings = new HashMap<>();
 
     /** Begins with the sample shards, which are few. */
-    Census(Catalog catalog, TabletTracker tablets) {
+    Census(Term term, TabletTracker tablets) {
         this.tablets = tablets;
-        for (Catalog.Table table : catalog.tables()) {
+        Belongings held = new Belongings(term, tablets);
+        term.state().nodes().all().stream()
+                .filter(node -> node.getDraining() && !node.getReplaced())
+                .forEach(node -> belongings.put(NodeRegistry.refOf(node).getId(), held.count(node)));
+        for (Catalog.Table table : term.state().catalog().tables()) {
             table.descriptor().getShardsList().forEach(shard -> count(shard.getReplicasList(), replicas));
         }
     }
 
     static CompletableFuture<Census> take(Term term, Survey survey, TabletTracker tablets) {
-        Census census = new Census(term.state().catalog(), tablets);
+        Census census = new Census(term, tablets);
         return survey.tablets(census::add).thenApply(_ -> census);
     }
 
@@ -40,7 +46,12 @@ final class Census {
         nodes.forEach(node -> counts.merge(node.getId(), 1, Integer::sum));
     }
 
+    /** With a draining node's {@link Belongings}, so that it is neither called drained nor forgotten while it has any. */
     int replicasOn(long nodeId) {
+        return inServiceOn(nodeId) + belongings.getOrDefault(nodeId, 0);
+    }
+
+    int inServiceOn(long nodeId) {
         return replicas.getOrDefault(nodeId, 0);
     }
 

@@ -58,6 +58,7 @@ public final class Leader {
 
     private final CatalogOperations catalogOperations;
     private final PlacementOperations placementOperations;
+    private final Drains drains;
     private final ForcedRecovery forcedRecovery;
     private final Listings listings;
     private final Reminders reminders;
@@ -87,7 +88,8 @@ public final class Leader {
         PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes, merges);
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
         catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread);
-        placementOperations = new PlacementOperations(term, survey, nodes, tablets, changes, merges);
+        placementOperations = new PlacementOperations(term, nodes, tablets, changes, merges);
+        drains = new Drains(term, survey, nodes, tablets);
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
@@ -314,8 +316,8 @@ public final class Leader {
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
             case MERGE_TABLETS -> Operation.of(() -> merges.merge(request.getMergeTablets()));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));
-            case DRAIN_NODE -> placementOperations.drain(requestId, request.getDrainNode(), request.getBegun());
-            case UNDRAIN_NODE -> placementOperations.undrain(requestId, request.getUndrainNode());
+            case DRAIN_NODE -> drains.drain(requestId, request.getDrainNode(), request.getBegun());
+            case UNDRAIN_NODE -> drains.undrain(requestId, request.getUndrainNode());
             case FORCE_TABLET -> forcedRecovery.begin(requestId, request.getForceTablet());
             case RECOVER_TABLE ->
                 kept.recover(requestId, request.getRecoverTable())

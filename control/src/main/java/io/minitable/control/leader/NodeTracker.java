@@ -7,6 +7,7 @@ import io.minitable.control.placement.SlowServers;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CutLink;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.KeptData;
@@ -70,6 +71,9 @@ final class NodeTracker {
         noteCatalog(node.getId(), heartbeat.getCatalogVersion());
         if (isRegisteredAs(description)) {
             lastHeardNanos.put(node.getId(), term.nowNanos());
+            if (!heartbeat.getYetToLook() && !hasListedFiles(node.getId())) {
+                var _ = recordSetAside(node.getId(), heartbeat.getSetAsideList());
+            }
             return Futures.done();
         }
         requireFreeName(node);
@@ -183,12 +187,33 @@ final class NodeTracker {
                 .toList();
     }
 
+    /** Whether the state has the node's latest list of what it has set aside. */
+    boolean hasListedFiles(long nodeId) {
+        HeartbeatRequest last = heartbeats.get(nodeId);
+        return last != null
+                && !last.getYetToLook()
+                && term.state()
+                        .nodes()
+                        .node(nodeId)
+                        .filter(record -> record.getSetAsideList().equals(last.getSetAsideList()))
+                        .isPresent();
+    }
+
+    /** The list is replicated, since the node may be down when the next leader begins. */
+    CompletableFuture<ControlResult> recordSetAside(long nodeId, List<KeptData> files) {
+        return term.log()
+                .propose(ControlCommand.newBuilder()
+                        .setListSetAside(ControlCommand.ListSetAside.newBuilder()
+                                .setNodeId(nodeId)
+                                .addAllFiles(files)));
+    }
+
     /** The files that the nodes have moved aside, as each last said. */
     List<KeptData> setAside() {
-        return heartbeats.values().stream()
-                .flatMap(heartbeat -> heartbeat.getSetAsideList().stream()
+        return term.state().nodes().all().stream()
+                .flatMap(record -> record.getSetAsideList().stream()
                         .map(kept -> kept.toBuilder()
-                                .addNodes(heartbeat.getNode().getNode().getName())
+                                .addNodes(NodeRegistry.refOf(record).getName())
                                 .build()))
                 .toList();
     }

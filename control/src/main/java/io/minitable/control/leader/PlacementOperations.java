@@ -6,8 +6,6 @@ import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.ControlCommand;
-import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.MoveTablet;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
@@ -17,29 +15,19 @@ import io.minitable.protocol.SplitAtKey;
 import io.minitable.protocol.TabletDescriptor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
-/** The operators' commands that split tablets, move them and drain nodes. */
+/** The operators' commands that split tablets and move them. */
 final class PlacementOperations {
     private final Term term;
-    private final Survey survey;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final TabletChanges changes;
     private final TabletMerges merges;
-    private boolean drainProposed;
 
     PlacementOperations(
-            Term term,
-            Survey survey,
-            NodeTracker nodes,
-            TabletTracker tablets,
-            TabletChanges changes,
-            TabletMerges merges) {
+            Term term, NodeTracker nodes, TabletTracker tablets, TabletChanges changes, TabletMerges merges) {
         this.term = term;
-        this.survey = survey;
         this.nodes = nodes;
         this.tablets = tablets;
         this.changes = changes;
@@ -136,69 +124,5 @@ final class PlacementOperations {
 
     private OperationResponse waitingForLeader(TabletDescriptor tablet) {
         return Operation.waiting("tablet " + tablet.getTabletId() + " has no leader " + tablets.troubles(tablet));
-    }
-
-    /** Counts once a call, as a count visits every tablet and a drain takes many calls anyway. */
-    CompletableFuture<Operation> drain(long requestId, String name, boolean begun) {
-        return Census.take(term, survey, tablets).thenCompose(census -> {
-            NodeRecord node = term.state().nodes().requireNamed(name);
-            long nodeId = NodeRegistry.refOf(node).getId();
-            int left = census.replicasOn(nodeId);
-            if (node.getDraining()) {
-                return Operation.of(() ->
-                        left == 0 ? Operation.done() : Operation.waiting(left + " replicas are still on " + name));
-            }
-            if (begun || term.state().resultOf(requestId).isPresent()) {
-                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                        "node \"" + name + "\" is no longer being drained",
-                        "It was undrained meanwhile, or came back with an empty disk.");
-            }
-            // Two drains at once would each count on the other's node.
-            if (drainProposed) {
-                throw term.tryAgain();
-            }
-            requireOthers(node, NodeRole.TABLET, term.settings().tabletReplicas(), census);
-            requireOthers(node, NodeRole.SAMPLE, 1, census);
-            drainProposed = true;
-            return setDraining(requestId, nodeId, true)
-                    .whenComplete((_, _) -> drainProposed = false)
-                    .thenCompose(_ -> drain(requestId, name, true));
-        });
-    }
-
-    CompletableFuture<Operation> undrain(long requestId, String name) {
-        return setDraining(
-                        requestId,
-                        NodeRegistry.refOf(term.state().nodes().requireNamed(name))
-                                .getId(),
-                        false)
-                .thenApply(_ -> Operation::done);
-    }
-
-    /** A node that holds nothing is needed too, while another drain has replicas to move. */
-    private void requireOthers(NodeRecord node, NodeRole role, int needed, Census census) {
-        NodeRef leaving = NodeRegistry.refOf(node);
-        boolean mustMove = nodes.servers(role).stream()
-                .anyMatch(server -> census.replicasOn(server.id()) > 0
-                        && (server.id() == leaving.getId() || (server.draining() && nodes.isUp(leaving.getId()))));
-        long others = nodes.servers(role).stream()
-                .filter(server -> server.id() != leaving.getId() && !server.leaving())
-                .count();
-        if (mustMove && NodeRegistry.hasRole(node, role) && others < needed) {
-            String kind = role.name().toLowerCase(Locale.ROOT);
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "cannot drain node \"%s\": its replicas need %d other %s servers, and there are %d"
-                            .formatted(leaving.getName(), needed, kind, others),
-                    "Add a " + kind + " server first.");
-        }
-    }
-
-    private CompletableFuture<ControlResult> setDraining(long requestId, long nodeId, boolean draining) {
-        return term.log()
-                .propose(ControlCommand.newBuilder()
-                        .setSetDraining(ControlCommand.SetDraining.newBuilder()
-                                .setRequestId(requestId)
-                                .setNodeId(nodeId)
-                                .setDraining(draining)));
     }
 }

@@ -61,7 +61,7 @@ final class Rounds {
     }
 
     private void run() {
-        Census census = new Census(term.state().catalog(), tablets);
+        Census census = new Census(term, tablets);
         Map<String, Integer> tabletCounts = new HashMap<>();
         PlacementDriver.Pass pass = placement.beginPass();
         survey.tablets((table, entry) -> {

@@ -165,6 +165,10 @@ public final class ControlState {
                 nodes.setDraining(
                         command.getSetDraining().getNodeId(),
                         command.getSetDraining().getDraining());
+            case LIST_SET_ASIDE ->
+                nodes.listSetAside(
+                        command.getListSetAside().getNodeId(),
+                        command.getListSetAside().getFilesList());
             case FORGET_NODE_ID -> nodes.forget(command.getForgetNodeId());
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
             case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList(), rules);

@@ -1,6 +1,7 @@
 package io.minitable.control.state;
 
 import io.minitable.core.SqlState;
+import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
@@ -63,6 +64,10 @@ public final class NodeRegistry {
 
     void setDraining(long nodeId, boolean draining) {
         node(nodeId).ifPresent(record -> put(record.toBuilder().setDraining(draining)));
+    }
+
+    void listSetAside(long nodeId, List<KeptData> files) {
+        node(nodeId).ifPresent(record -> put(record.toBuilder().clearSetAside().addAllSetAside(files)));
     }
 
     void forget(long nodeId) {

@@ -1,0 +1,59 @@
+package io.minitable.control.leader;
+
+import io.minitable.control.state.NodeRegistry;
+import io.minitable.protocol.KeptData;
+import io.minitable.protocol.NodeRecord;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.TabletReplicaReport;
+import io.minitable.rpc.cluster.Catalog;
+import java.util.List;
+
+/** What a node holds beside the replicas of tables in service, and would take with it if it were retired. */
+final class Belongings {
+    static final int CONTROLLERS = 3;
+
+    private final Term term;
+    private final TabletTracker tablets;
+
+    Belongings(Term term, TabletTracker tablets) {
+        this.term = term;
+        this.tablets = tablets;
+    }
+
+    int count(NodeRecord node) {
+        return forgottenTables(node).size() + node.getSetAsideCount() + (mustYieldVote(node) ? 1 : 0);
+    }
+
+    List<Long> forgottenTables(NodeRecord node) {
+        Catalog catalog = term.state().catalog();
+        return tablets.inventories().stream()
+                .filter(inventory ->
+                        inventory.node().getId() == NodeRegistry.refOf(node).getId())
+                .flatMap(inventory -> inventory.replicas().values().stream())
+                .map(TabletReplicaReport::getTableId)
+                .filter(id -> catalog.keptTable(id).isPresent() || catalog.isForgotten(id))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    static List<String> filesSetAside(NodeRecord node) {
+        return node.getSetAsideList().stream().map(KeptData::getName).toList();
+    }
+
+    boolean votes(NodeRecord node) {
+        return NodeTracker.ids(term.log().members())
+                .contains(NodeRegistry.refOf(node).getId());
+    }
+
+    /** A node with other roles too can be drained of those, and stay a controller for want of another. */
+    boolean mustYieldVote(NodeRecord node) {
+        return votes(node)
+                && (node.getDescription().getRolesCount() == 1
+                        || term.state().nodes().withRole(NodeRole.CONTROLLER).stream()
+                                        .filter(other -> !other.equals(node))
+                                        .filter(other -> !other.getReplaced() && !other.getDraining())
+                                        .count()
+                                >= CONTROLLERS);
+    }
+}

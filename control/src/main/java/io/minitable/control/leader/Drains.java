@@ -1,0 +1,149 @@
+package io.minitable.control.leader;
+
+import io.minitable.control.placement.Server;
+import io.minitable.control.state.NodeRegistry;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.ControlResult;
+import io.minitable.protocol.NodeRecord;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** The operators' commands that drain nodes. A drain succeeds only once nothing would be lost with the node. */
+final class Drains {
+    private final Term term;
+    private final Survey survey;
+    private final NodeTracker nodes;
+    private final TabletTracker tablets;
+    private final Belongings belongings;
+    private boolean drainProposed;
+
+    Drains(Term term, Survey survey, NodeTracker nodes, TabletTracker tablets) {
+        this.term = term;
+        this.survey = survey;
+        this.nodes = nodes;
+        this.tablets = tablets;
+        this.belongings = new Belongings(term, tablets);
+    }
+
+    /** Counts once a call, as a count visits every tablet and a drain takes many calls anyway. */
+    CompletableFuture<Operation> drain(long requestId, String name, boolean begun) {
+        return Census.take(term, survey, tablets).thenCompose(census -> {
+            NodeRecord node = term.state().nodes().requireNamed(name);
+            long nodeId = NodeRegistry.refOf(node).getId();
+            if (node.getDraining()) {
+                int left = census.inServiceOn(nodeId);
+                return left > 0 ? waiting(left + " replicas are still on " + name) : finish(node);
+            }
+            if (begun || term.state().resultOf(requestId).isPresent()) {
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "node \"" + name + "\" is no longer being drained",
+                        "It was undrained meanwhile, or came back with an empty disk.");
+            }
+            // Two drains at once would each count on the other's node.
+            if (drainProposed) {
+                throw term.tryAgain();
+            }
+            requireOthers(node, NodeRole.TABLET, term.settings().tabletReplicas(), census);
+            requireOthers(node, NodeRole.SAMPLE, 1, census);
+            requireOtherControllers(node);
+            drainProposed = true;
+            return setDraining(requestId, nodeId, true)
+                    .whenComplete((_, _) -> drainProposed = false)
+                    .thenCompose(_ -> drain(requestId, name, true));
+        });
+    }
+
+    /** Only an operator can clear kept data. Replicas move first, since the node may be failing. */
+    private CompletableFuture<Operation> finish(NodeRecord node) {
+        NodeRef leaving = NodeRegistry.refOf(node);
+        String name = leaving.getName();
+        if (belongings.mustYieldVote(node)) {
+            return waiting(name + " still votes, until the controllers' --join names a new one in its place");
+        }
+        boolean unreported = NodeRegistry.hasRole(node, NodeRole.TABLET) && !tablets.hasReported(leaving.getId());
+        if (nodes.isUp(leaving.getId()) && (unreported || !nodes.hasListedFiles(leaving.getId()))) {
+            return waiting(name + " has yet to say what it keeps");
+        }
+        List<Long> tables = unreported
+                ? term.state().catalog().state().getKeptTablesList().stream()
+                        .map(kept -> kept.getTable().getId())
+                        .toList()
+                : belongings.forgottenTables(node);
+        if (!tables.isEmpty()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "node \"%s\" may have the last replicas of the forgotten tables %s".formatted(name, tables),
+                    "Recover or discard them, as minitable.kept_data says, and drain it again.");
+        }
+        List<String> files = Belongings.filesSetAside(node);
+        if (files.isEmpty()) {
+            String notice = belongings.votes(node) ? name + " is still a controller, as there is no other" : "";
+            return Operation.of(() -> Operation.done(notice));
+        }
+        if (nodes.liveness(leaving.getId()) != Server.Liveness.GONE) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "node \"%s\" keeps what may be the last copy of some rows: %s".formatted(name, files),
+                    "Move those files off it, or delete them, and drain it again.");
+        }
+        return nodes.recordSetAside(leaving.getId(), List.of())
+                .thenApply(_ -> () -> Operation.done(
+                        "%s is gone, and what it had set aside is no longer listed: %s".formatted(name, files)));
+    }
+
+    private static CompletableFuture<Operation> waiting(String reason) {
+        return Operation.of(() -> Operation.waiting(reason));
+    }
+
+    private void requireOtherControllers(NodeRecord node) {
+        NodeRef leaving = NodeRegistry.refOf(node);
+        long others = countOthers(leaving, NodeRole.CONTROLLER);
+        if (belongings.mustYieldVote(node) && others < Belongings.CONTROLLERS) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "cannot drain node \"%s\": no controller is there to take its place".formatted(leaving.getName()),
+                    "Add one, and restart every node with its address in --join in the place of this one's.");
+        }
+    }
+
+    private long countOthers(NodeRef leaving, NodeRole role) {
+        return nodes.servers(role).stream()
+                .filter(server -> server.id() != leaving.getId() && !server.leaving())
+                .count();
+    }
+
+    CompletableFuture<Operation> undrain(long requestId, String name) {
+        return setDraining(
+                        requestId,
+                        NodeRegistry.refOf(term.state().nodes().requireNamed(name))
+                                .getId(),
+                        false)
+                .thenApply(_ -> Operation::done);
+    }
+
+    /** A node that holds nothing is needed too, while another drain has replicas to move. */
+    private void requireOthers(NodeRecord node, NodeRole role, int needed, Census census) {
+        NodeRef leaving = NodeRegistry.refOf(node);
+        boolean mustMove = nodes.servers(role).stream()
+                .anyMatch(server -> census.inServiceOn(server.id()) > 0
+                        && (server.id() == leaving.getId() || (server.draining() && nodes.isUp(leaving.getId()))));
+        long others = countOthers(leaving, role);
+        if (mustMove && NodeRegistry.hasRole(node, role) && others < needed) {
+            String kind = role.name().toLowerCase(Locale.ROOT);
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "cannot drain node \"%s\": its replicas need %d other %s servers, and there are %d"
+                            .formatted(leaving.getName(), needed, kind, others),
+                    "Add a " + kind + " server first.");
+        }
+    }
+
+    private CompletableFuture<ControlResult> setDraining(long requestId, long nodeId, boolean draining) {
+        return term.log()
+                .propose(ControlCommand.newBuilder()
+                        .setSetDraining(ControlCommand.SetDraining.newBuilder()
+                                .setRequestId(requestId)
+                                .setNodeId(nodeId)
+                                .setDraining(draining)));
+    }
+}

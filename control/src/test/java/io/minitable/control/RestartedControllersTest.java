@@ -1,0 +1,129 @@
+package io.minitable.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.control.VirtualCluster.Node;
+import io.minitable.control.agent.NodeMemory;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ProbeControllerResponse;
+import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.testing.KnownBug;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Controllers that start again with too little knowledge of their own. */
+class RestartedControllersTest {
+    private final VirtualCluster cluster = new VirtualCluster(1, 3);
+    private final Node first = cluster.node("c1");
+
+    @Test
+    void aLogFromBeforeTheClusterHadAnIdIsForcedToTheSameId() {
+        while (((ControllerRole) first.controller).forceToken().isEmpty()) {
+            cluster.world.runFor(Duration.ofMillis(1));
+        }
+        cluster.world.network().isolate("c1");
+        cluster.runSeconds(2);
+        MemoryDisk oldCopy = first.disk.copy();
+        cluster.world.network().heal();
+        cluster.createTable("docs", 1);
+        long clusterId = cluster.gateway.agent.id();
+
+        cluster.controllers().forEach(Node::crash);
+        first.disk = oldCopy;
+        first.memory = new NodeMemory.OnHeap();
+        force();
+
+        assertThat(first.agent.id()).isEqualTo(clusterId);
+        cluster.runUntil(() -> !cluster.await(cluster.client.listKeptData()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSettingThatWasLeftInPlaceDoesNotForceAnOldCopyAgain(boolean allRestart) {
+        cluster.createTable("old", 1);
+        MemoryDisk oldCopy = first.disk.copy();
+        cluster.controllers().forEach(Node::crash);
+        force();
+        cluster.createTable("new", 1);
+        long forcedAt = forcedAt();
+
+        first.crash();
+        first.disk = oldCopy;
+        if (allRestart) {
+            cluster.node("c2").crash();
+            cluster.node("c3").crash();
+        }
+        first.restart();
+        cluster.runSeconds(3);
+        if (allRestart) {
+            cluster.node("c2").restart();
+            cluster.node("c3").restart();
+        }
+        cluster.runUntil(this::allHealthy);
+
+        assertThat(forcedAt()).isEqualTo(forcedAt);
+        assertThat(cluster.gateway.agent.catalog().table("new")).isPresent();
+    }
+
+    @Test
+    @KnownBug(value = "an old copy that reaches no other controller is forced again", failsWith = "the unused token")
+    void aSettingThatWasLeftInPlaceDoesNotForceAnOldCopyThatIsAlone() {
+        cluster.createTable("old", 1);
+        MemoryDisk oldCopy = first.disk.copy();
+        cluster.controllers().forEach(Node::crash);
+        force();
+
+        cluster.controllers().forEach(Node::crash);
+        first.disk = oldCopy;
+        first.restart();
+        cluster.runSeconds(20);
+
+        assertThat(((ControllerRole) first.controller).forceToken())
+                .as("the unused token")
+                .contains("c1@1");
+    }
+
+    @Test
+    void aLeaderThatHearsNoOtherDateDoesNotSetTheClockByItsOwn() {
+        cluster.runUntil(this::allHealthy);
+        cluster.controllers().forEach(Node::crash);
+        cluster.runSeconds(60);
+        cluster.world
+                .network()
+                .hold(packet -> packet.message() instanceof ProbeControllerResponse
+                        && !packet.from().equals(packet.to()));
+        Duration error = Duration.ZERO;
+        for (Node controller : cluster.controllers()) {
+            error = error.plusDays(1);
+            controller.dateError = error;
+            controller.restart();
+        }
+        cluster.runUntil(this::allHealthy);
+        cluster.createTable("docs", 1);
+
+        cluster.world.network().hold(_ -> false);
+        cluster.controllers().forEach(node -> node.process.setWallClockError(Duration.ZERO));
+        cluster.runSeconds(10);
+
+        assertThat(cluster.gateway.agent.clock().lowerBoundMicros() - cluster.gateway.process.wallClockMicros())
+                .isBetween(-200_000L, 200_000L);
+    }
+
+    private void force() {
+        cluster.settings.put("controller.force_recovery", "c1@1");
+        first.restart();
+        cluster.start("c2", NodeRole.CONTROLLER);
+        cluster.start("c3", NodeRole.CONTROLLER);
+        cluster.runUntil(this::allHealthy);
+    }
+
+    private boolean allHealthy() {
+        return cluster.controllers().stream().allMatch(node -> node.controller.isHealthy() && node.agent.isHealthy());
+    }
+
+    private long forcedAt() {
+        return cluster.await(cluster.gateway.agent.refreshCatalog()).state().getForcedAt();
+    }
+}
