@@ -6,6 +6,8 @@ the commits that it names. For today's product and figures, see [the manual](../
 The *prototypes* were small experiments that came before this code. The *design*, the *interface* and the *targets* are the
 specification that it was built to. None of them is in this repository.
 
+[`bugs/`](bugs) has a page for each bug: who found it, how it showed, its cause, the fix, what that cost, and what is left.
+
 **Keeping samples exact**
 
 - [What a tablet sends next to a replica that is behind](closing-gaps.md)

@@ -16,6 +16,6 @@ column's stored one. Each thread keeps its last 32 chunks, so rows that are read
 
 The first attempt read the wrong NULLs: a caller took `Bytes.start()` for 0 whenever there was no array. The comparisons with DuckDB caught it.
 
-**Cost.** Four bytes of heap for each kilobyte of the columns that have been read, and a checksum of all that is read.
+**Cost.** Four bytes of heap for each kilobyte of the columns that have been read, and a checksum of all that is read. It was not timed.
 
 **Test.** `CheckpointTest.harmToAMappedBlockIsFoundEvenJustAfterASoundRead`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
@@ -69,6 +70,16 @@ class RoleLimitsTest {
         try (Sql admin = logIn(0, "capped", "minitable")) {
             assertThat(admin.rows("SHOW statement_timeout")).isEqualTo("20s");
             admin.run("SET statement_timeout = 0");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "a ceiling binds only from the next login", failsWith = "nothing was thrown")
+    void aNewCeilingBindsAnOpenSession() throws SQLException {
+        cluster.execute("CREATE ROLE early LOGIN");
+        try (Sql early = logIn(0, "early", "minitable")) {
+            cluster.execute("ALTER ROLE early SET statement_timeout = '20s'");
+            early.refuses("42501", "SET statement_timeout = 0");
         }
     }
 

@@ -10,6 +10,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowScan;
 import io.minitable.protocol.RowBatch;
+import io.minitable.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -118,6 +119,23 @@ class EngineWorkersTest {
     void memoryThatDuckDbDoesNotCountIsCappedToo() {
         assertFails("53200", () -> value(GREEDY));
         assertThat(value("SELECT 1")).isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(
+            value = "queries share a worker in which DuckDB has run out of memory",
+            failsWith = "the worker that ran out")
+    void aWorkerThatRanOutOfMemoryTakesNoNewQuery() {
+        try (WorkerSession neighbour = workers.session();
+                WorkerSession next = workers.session()) {
+            neighbour.queryValues("SELECT 1");
+            ProcessHandle shared = processes().getFirst();
+            try (WorkerSession greedy = workers.session()) {
+                assertFails("53200", () -> greedy.queryValues("SELECT len(list(i)) FROM range(100000000) AS t(i)"));
+            }
+            next.queryValues("SELECT 1");
+            assertThat(processes()).as("not only the worker that ran out").isNotEqualTo(List.of(shared));
+        }
     }
 
     @Test
