@@ -55,12 +55,19 @@ class RestartedControllersTest {
             cluster.node("c2").crash();
             cluster.node("c3").crash();
         }
+        // The others would soon overwrite a forced log, and hide the force.
+        cluster.world
+                .network()
+                .hold(packet -> packet.to().equals("c1") && !(packet.message() instanceof ProbeControllerResponse));
         first.restart();
         cluster.runSeconds(3);
         if (allRestart) {
             cluster.node("c2").restart();
             cluster.node("c3").restart();
         }
+        cluster.runSeconds(10);
+        assertThat(((ControllerRole) first.controller).forceToken()).contains("c1@1");
+        cluster.world.network().hold(_ -> false);
         cluster.runUntil(this::allHealthy);
 
         assertThat(forcedAt()).isEqualTo(forcedAt);
