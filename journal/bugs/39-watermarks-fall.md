@@ -13,7 +13,7 @@ history in which it is known to be the highest. One from an earlier history is i
 - The watermark passes the time at which the new history was noticed, and every node has been heard or has had 3 s. Two of 1,200 seeds showed the need for
   that: the tablets had gone back too, and only one gateway knew that the clock had been ahead of the date.
 - Both replicas of one shard report a bound that is no higher (`ServedBounds`). Each bound covers a watermark that was beyond doubt, and all the frontiers that its process has reported since.
-  So a stuck table is still answered, marked, when only the controllers restarted.
+  So a stuck table is still answered, marked, when only the controllers restarted. The bound must be from after the new history began: in one of 400 seeds the network repeated older reports.
 
 A request also carries the time that its caller's clock has reached. A keeper that is behind it was restored with its memory, and doubts its watermarks at once.
 

@@ -55,12 +55,14 @@ final class Doubts {
                 .build();
     }
 
+    /** A late report, from before this history, says nothing of what the forgotten one went on to. */
     private boolean servedAtMost(ShardDescriptor shard, long watermark) {
         return shard.getReplicasCount() > 0
                 && shard.getReplicasList().stream()
                         .allMatch(node -> reports.of(shard, node)
-                                .filter(replica ->
-                                        replica.getHighestServed() != 0 && replica.getHighestServed() <= watermark)
+                                .filter(replica -> replica.getHighestServedAt() >= noticedAtMicros
+                                        && replica.getHighestServed() != 0
+                                        && replica.getHighestServed() <= watermark)
                                 .isPresent());
     }
 

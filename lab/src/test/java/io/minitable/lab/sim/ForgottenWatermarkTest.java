@@ -4,6 +4,7 @@ import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -89,6 +90,26 @@ class ForgottenWatermarkTest {
                 .readAtLeast(List.of(tableId), 0, Duration.ofSeconds(20)));
 
         assertThat(first.watermark(tableId)).isGreaterThan(last);
+    }
+
+    @Test
+    void reportsFromBeforeTheCopiesEndNoDoubt() {
+        scene.network.hold(packet -> packet.message() instanceof FrontierReport);
+        scene.runSeconds(1);
+        scene.stopHolding();
+        scene.runSeconds(1);
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        var _ = writeAndGetStuck();
+        controllers.forEach(SimulatedNode::crash);
+        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
+        scene.runSeconds(10);
+
+        scene.cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::pause);
+        scene.network.release();
+        scene.world.runFor(Duration.ofMillis(10));
+
+        assertThatThrownBy(scene::watermark).hasMessageContaining("may have forgotten");
     }
 
     private long writeAndGetStuck() {

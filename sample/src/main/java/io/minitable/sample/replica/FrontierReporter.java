@@ -143,7 +143,7 @@ final class FrontierReporter {
                 .setNodeId(environment.self().getId())
                 .setCatchingUp(intake.isCatchingUp());
         replicas.all().forEach(replica -> describe(replica, report));
-        served.stamp(report);
+        served.stamp(report, clock.lowerBoundMicros());
         FrontierReport sent = report.build();
         controllers.call(KeeperMethods.REPORT_FRONTIERS, sent, ATTEMPT, TIMEOUT).whenComplete((reply, failure) -> {
             inFlight = false;

@@ -16,12 +16,12 @@ final class ServedBounds {
     private Map<Long, Long> byShard = Map.of();
 
     /** Call it for each report, before that is sent. A replica that is left out loses its bound. */
-    void stamp(FrontierReport.Builder report) {
+    void stamp(FrontierReport.Builder report, long reachedMicros) {
         Map<Long, Long> raised = new HashMap<>();
         for (ReplicaReport.Builder replica : report.getReplicasBuilderList()) {
             Long bound = byShard.get(replica.getShardId());
             if (bound != null) {
-                replica.setHighestServed(Math.max(bound, frontier(replica)));
+                replica.setHighestServed(Math.max(bound, frontier(replica))).setHighestServedAt(reachedMicros);
                 raised.put(replica.getShardId(), replica.getHighestServed());
             }
         }
