@@ -9,7 +9,7 @@
 **Fix.** The entry falls back to the last second, and then the last 200 ms. Before it is proposed, each half waits for the sample replicas that answer to reach the time at which the merged log will begin.
 The left half must too, since a tablet's log has one beginning for all its keys.
 
-**Tried.** The first form still failed on real processes. It waited 3 s at most, where a catch-up takes two ticks of 2 s, and it overlooked the feeds of an idle left half.
+**Tried.** The first form still failed on real processes. It waited 3 s at most, where a catch-up takes two ticks of 2 s, and it overlooked the feeds of an idle left half. The second waited for a paused sample server too, which held writes for 3.3 s; a tester (a model) found that. One that has just been paused can still cost a second.
 
 **Cost.** The frozen keys wait about a tick longer when changes are left out, and at most 3 s and three ticks for each half. Not measured.
 

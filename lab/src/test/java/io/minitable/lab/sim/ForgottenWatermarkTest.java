@@ -95,9 +95,9 @@ class ForgottenWatermarkTest {
     @Test
     void reportsFromBeforeTheCopiesEndNoDoubt() {
         scene.network.hold(packet -> packet.message() instanceof FrontierReport);
-        scene.runSeconds(1);
+        scene.runSeconds(4);
         scene.stopHolding();
-        scene.runSeconds(1);
+        scene.runSeconds(2);
         List<SimulatedNode.Backup> backups =
                 controllers.stream().map(SimulatedNode::backUp).toList();
         var _ = writeAndGetStuck();

@@ -68,6 +68,25 @@ class MergeSideEffectsTest {
         assertHistorySurvivesAMerge(scene);
     }
 
+    @Test
+    void noMergeWaitsForASampleServerThatDoesNotAnswer() {
+        SampleScene scene = busyScene("50ms");
+        scene.runSeconds(3);
+        scene.cluster.node("s2").pause();
+        for (int round = 0; round < 300; round++) {
+            for (long key = MIDDLE; key < Workload.KEYS; key++) {
+                var _ = scene.write(Mutation.Kind.PUT, key);
+            }
+            scene.world.runFor(Duration.ofMillis(5));
+        }
+        long startNanos = scene.world.nowNanos();
+
+        scene.merge(MIDDLE);
+
+        assertThat(Duration.ofNanos(scene.world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(1));
+        scene.finish();
+    }
+
     private static SampleScene busyScene(String tick) {
         return new SampleScene(
                 2, Map.of("tablet.tick", tick, "tablet.merge_bytes", "2kb", "sample.retention", "2min"), "100%");

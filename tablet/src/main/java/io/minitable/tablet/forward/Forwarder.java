@@ -86,8 +86,9 @@ public final class Forwarder {
     public boolean owesChangesBefore(long tabletId, long time) {
         // A feed that rests does not know its frontier.
         links.values().forEach(link -> link.live.wakeAll());
-        return peers().stream()
-                .flatMap(peer -> peer.feeds().stream())
+        return links.values().stream()
+                .filter(link -> !link.live.isUnanswered())
+                .flatMap(link -> link.peer.feeds().stream())
                 .filter(feed -> feed.id().tabletId() == tabletId)
                 .anyMatch(feed -> feed.source(context.tablets())
                         .filter(source -> feed.needsChangesBefore(source, time))
