@@ -8,8 +8,10 @@
 
 **Fix.** Without a verdict the rows go to a file after 3 s, or when the server stops. The file is deleted once the controllers have found nothing lost ten times, a second apart. A failed write is repeated.
 
-**Cost.** While the controllers are away, each replica that leaves a server or is replaced by a snapshot is written out once, compressed. A stop can take 2 s longer, and that writing.
+A replica that its group has removed stays in the store until then, so a crash only brings it back.
 
-**Left.** A crash in those 3 s, or while the file is written, still loses the rows. The loss is listed.
+**Cost.** A removal waits for one call to the controllers, or for 3 s and the file. While they are away, each replica that leaves a server or is replaced by a snapshot is written out once, compressed.
+
+**Left.** A replica that is replaced by a snapshot or absorbed does not wait, so a crash in those 3 s, or while its file is written, still loses its rows. The loss is listed.
 
 **Test.** `ForceLossesTest`.

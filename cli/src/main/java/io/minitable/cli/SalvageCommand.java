@@ -2,6 +2,11 @@ package io.minitable.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.control.agent.NodeMemory;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.tablet.state.ReadableRows;
+import io.minitable.tablet.storage.StoreSnapshot;
+import io.minitable.tablet.storage.rocks.DamagedStores;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -50,16 +55,21 @@ final class SalvageCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FILE",
             description =
-                    "A file that minitable.kept_data lists, ending in .rows, or a folder in a sample server's aside/.")
+                    "A file or folder that minitable.kept_data lists.")
     private Path file = Path.of("");
 
     @Option(names = "--all", description = "Also the rows that the force kept.")
     private boolean all;
 
+@Option(names = "--table", paramLabel = "NAME", description = "The table to print, of a damaged tablet store.")
+private @Nullable String table;
+
     @Override
     public Integer call() throws IOException {
         CSVPrinter out = CSV.print(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
-        if (Files.isDirectory(file)) {
+        if (DamagedStores.isOne(file)) {
+printDamagedStore(out);
+} else if (Files.isDirectory(file)) {
             printSampleStore(out);
         } else {
             printTabletRows(out);
@@ -68,26 +78,47 @@ final class SalvageCommand implements Callable<Integer> {
         return 0;
     }
 
+/** The columns come from the catalog in the node's folder, two levels up. */
+private void printDamagedStore(CSVPrinter out) throws IOException {
+if (table == null) {
+throw SqlState.INVALID_PARAMETER_VALUE.error(file + " holds many tables", "Name one with --table.");
+}
+Catalog.Table found = new Catalog(NodeMemory.in(file.resolve("../..")).catalog()).requireTable(table);
+TableSchema schema = found.schema().withoutDropped();
+printHeaderWithTimestamp(schema, out);
+try (StoreSnapshot store = DamagedStores.open(file)) {
+int holes = ReadableRows.scan(store, found.id(), row -> printWithTimestamp(schema, row.toMessage(), out));
+out.flush();
+if (holes > 0) {
+throw SqlState.DATA_CORRUPTED.error("the rows in " + holes + " damaged places are missing from the output", "The damaged stores of other servers may have them.");
+}
+}
+}
+
+private static void printHeaderWithTimestamp(TableSchema schema, CSVPrinter out) throws IOException {
+out.print(TableSchema.COMMIT_TIMESTAMP);
+out.printRecord(schema.columns().stream().map(Column::name));
+}
+
+private static void printWithTimestamp(TableSchema schema, StoredRow row, CSVPrinter out) {
+try {
+out.print(row.getCommitTimestamp());
+print(schema, row, out);
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
+
     /** The last version of each row, with its commit timestamp, by which an operator picks the lost ones. */
     private void printSampleStore(CSVPrinter out) throws IOException {
         try (ColumnShard store = ColumnStorage.inspect(file)) {
             TableSchema schema = store.schema().withoutDropped();
-            out.print(TableSchema.COMMIT_TIMESTAMP);
-            out.printRecord(schema.columns().stream().map(Column::name));
-            for (long bandId : store.floors().keySet()) {
-                store.scan(bandId, KeyRange.ALL, Long.MAX_VALUE, row -> {
-                    try {
-                        out.print(row.getCommitTimestamp());
-                        print(schema, row, out);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                });
-            }
-        }
-    }
+printHeaderWithTimestamp(schema, out);
+for (long bandId : store.floors().keySet()) {
+store.scan(bandId, KeyRange.ALL, Long.MAX_VALUE, row -> printWithTimestamp(schema, row, out));
+}}}
 
-    private void printTabletRows(CSVPrinter out) throws IOException {
+private void printTabletRows(CSVPrinter out) throws IOException {
         try (InputStream stored = Files.newInputStream(file);
                 InputStream rows = new BufferedInputStream(new GZIPInputStream(stored))) {
             AbandonedRowsHeader header = AbandonedRowsHeader.parseDelimitedFrom(rows);

@@ -29,6 +29,8 @@ final class FolderMemory implements NodeMemory {
     private static final Pattern EXPECTED_ID = Pattern.compile(ID_CONTENT.formatted("([0-9a-f]{16})"));
     private static final String ASIDE = "aside";
     private static final String NOTE_SUFFIX = ".txt";
+
+private static final String DAMAGED_STORE_NOTE = "a damaged tablet store, from which tablets with no other replica are mended; delete it once every tablet is ready";
     private static final int MAX_LISTED = 100;
 
     private final Path folder;
@@ -91,6 +93,9 @@ final class FolderMemory implements NodeMemory {
             addEntries(role.resolve(ASIDE), found);
             for (Path part : entries(role)) {
                 addEntries(part.resolve(ASIDE), found);
+if (found.size() < MAX_LISTED && String.valueOf(part.getFileName()).startsWith(DAMAGED_STORE)) {
+found.add(setAside(part.toString(), DAMAGED_STORE_NOTE));
+}
             }
         }
         return found;
@@ -101,14 +106,12 @@ final class FolderMemory implements NodeMemory {
             String name = entry.toString();
             if (found.size() < MAX_LISTED && !name.endsWith(NOTE_SUFFIX) && !name.endsWith(DurableFiles.DRAFT_SUFFIX)) {
                 Path note = Path.of(name + NOTE_SUFFIX);
-                found.add(KeptData.newBuilder()
-                        .setKind("set aside")
-                        .setName(name)
-                        .setDetail(Files.exists(note) ? Files.readString(note).strip() : "")
-                        .build());
-            }
-        }
-    }
+found.add(setAside(name, Files.exists(note) ? Files.readString(note).strip() : ""));
+}}}
+
+private static KeptData setAside(String name, String detail) {
+return KeptData.newBuilder().setKind("set aside").setName(name).setDetail(detail).build();
+}
 
     private static List<Path> entries(Path path) throws IOException {
         if (!Files.isDirectory(path) || !Files.isReadable(path)) {

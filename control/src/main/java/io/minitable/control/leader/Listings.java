@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.placement.Server;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
@@ -141,6 +142,9 @@ final class Listings {
         if (tablets.isBehind(tablet) && !tablets.hasGoneBack(tablet)) {
             troubles.add("its leader has not reported its last split or move");
         }
+if (tablets.leader(tablet).isEmpty() && !hasSurvivor(tablet) && hasDamagedStore(tablet)) {
+troubles.add("it is being mended from the damaged stores in minitable.kept_data, so force it only if its servers log that it cannot be");
+}
         if (tablet.getFrozen()) {
             troubles.add("its keys wait for the tablet before it to absorb them");
         }
@@ -180,6 +184,10 @@ final class Listings {
                         otherFirst ? "first force the tablet whose older replicas may have its rows: " : "",
                         otherFirst ? forceCall(lastWithSurvivor, false) : forceCall(tablet, !hasSurvivor)));
     }
+
+private boolean hasDamagedStore(TabletDescriptor tablet) {
+return nodes.setAside().stream().filter(kept -> kept.getName().contains(NodeMemory.DAMAGED_STORE)).anyMatch(kept -> TabletChanges.names(tablet.getVotersList()).containsAll(kept.getNodesList()));
+}
 
     static String forceCall(TabletDescriptor tablet, boolean acceptEmpty) {
         return "CALL minitable.force_tablet(%d, accept_data_loss => true%s)"

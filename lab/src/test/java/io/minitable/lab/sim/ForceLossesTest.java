@@ -141,8 +141,8 @@ class ForceLossesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theLastCopyIsKeptThoughTheControllersWordIsLate(boolean stops) {
+    @ValueSource(strings = {"runs on", "stops", "crashes"})
+void theLastCopyIsKeptThoughTheControllersWordIsLate(String server) {
         backUp(scene.cluster.nodes().stream()
                 .filter(node -> node.role() != NodeRole.GATEWAY)
                 .toList());
@@ -158,13 +158,15 @@ class ForceLossesTest {
         third.restore(later);
         scene.runUntil(() -> third.tabletServer().tablets().find(tableId(), Key.of(KEY)) != null);
         scene.runUntil(() -> third.tabletServer().tablets().find(tableId(), Key.of(KEY)) == null);
-        scene.runSeconds(stops ? 1 : 45);
-        if (stops) {
-            third.stop();
-            scene.runSeconds(10);
-            third.revive();
-        }
-        scene.stopHolding();
+        scene.runSeconds(1);
+switch (server) {
+case "stops" -> third.stop();
+case "crashes" -> third.crash();
+default -> scene.runSeconds(45);
+}
+scene.runSeconds(10);
+third.revive();
+scene.stopHolding();
         scene.runSeconds(30);
 
         assertThat(awaitNote(third)).startsWith(Workload.KEYS + " rows");

@@ -209,7 +209,7 @@ public final class Host<R> implements ReplicationHost<R> {
     public void evict(long groupId, GroupMembers members) {
         Replica<R> replica = replicas.get(groupId);
         if (replica != null && replica.isRemovedBy(members)) {
-            remove(replica, members);
+            remove(replica, members, () -> store.release(groupId));
         }
     }
 

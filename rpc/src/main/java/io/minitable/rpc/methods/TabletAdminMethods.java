@@ -1,5 +1,7 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.DamagedRowsRequest;
+import io.minitable.protocol.DamagedRowsResponse;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.CheckLeadersRequest;
@@ -38,6 +40,9 @@ public final class TabletAdminMethods {
     /** From the leader that is to absorb a frozen tablet, to any replica of it. */
     public static final Method<InspectReplicaRequest, FrozenState> FETCH_FROZEN =
             Method.bulk("tablet_admin.fetch_frozen", InspectReplicaRequest.parser(), FrozenState.parser());
+
+/** Between the servers of a tablet that has no sound replica left. */
+public static final Method<DamagedRowsRequest, DamagedRowsResponse> READ_DAMAGED = Method.bulk("tablet_admin.read_damaged", DamagedRowsRequest.parser(), DamagedRowsResponse.parser());
 
     public static final Method<SetReplicasRequest, TabletAdminResponse> SET_REPLICAS =
             Method.live("tablet_admin.set_replicas", SetReplicasRequest.parser(), TabletAdminResponse.parser());

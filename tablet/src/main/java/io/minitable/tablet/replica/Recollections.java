@@ -1,5 +1,7 @@
 package io.minitable.tablet.replica;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -42,7 +44,7 @@ public final class Recollections {
     private static final Duration LEADERLESS_INTERVAL = Duration.ofSeconds(3);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** How long a destroyed replica's rows wait for the controllers' word before they go to a file. A crash meanwhile loses them. */
+    /** How long a destroyed replica's rows wait for the controllers' word before they go to a file. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** Controllers that have just come back may not have heard the tablet's leader yet, so a file outlasts so many acquittals. */
@@ -63,6 +65,11 @@ public final class Recollections {
     private final StoreKeeper keeper;
     private final List<Destroyed> waiting = new ArrayList<>();
 
+/** Those that are remembered already, and are about to be destroyed. */
+private final Set<Long> releasedIds = new HashSet<>();
+
+private boolean stopping;
+
     /** The lineages with which replicas have been copied aside, by tablet. */
     private final Map<Long, Lineage> copied = new HashMap<>();
 
@@ -77,6 +84,7 @@ public final class Recollections {
 
         CompletableFuture<Void> filed = Futures.done();
         int acquittals;
+final CompletableFuture<Void> dropped = new CompletableFuture<>();
 
         Destroyed(Recollection recollection, @Nullable FrozenTablet rows) {
             this.recollection = recollection;
@@ -86,7 +94,9 @@ public final class Recollections {
 
         void dropRows() {
             Optional.ofNullable(rows).ifPresent(FrozenTablet::close);
-            rows = null;
+rows = null;
+Futures.complete(dropped);
+
         }
     }
 
@@ -112,12 +122,26 @@ public final class Recollections {
             LOG.warn("What destroyed replicas had seen cannot be read: {}", damage.getMessage());
         }
         replicas.beforeRetiring(this::remember);
+replicas.releaseWith(this::release);
         abandonments.onLoss(this::rememberLosses);
         repeat(INTERVAL, this::tellOfTheDestroyed);
         repeat(LEADERLESS_INTERVAL, this::tellOfTheLeaderless);
     }
 
+/** The rows stay in the store, where a crash does not lose them, until they are judged or in a file. */
+private CompletableFuture<Void> release(Replica replica) {
+int position = waiting.size();
+remember(replica);
+releasedIds.add(replica.id());
+if (waiting.size() == position || waiting.getLast().rows == null) { return Futures.done(); }
+Destroyed destroyed = waiting.getLast();
+replica.withdraw();
+var _ = tellOfTheDestroyed();
+return destroyed.dropped.thenCompose(_ -> stopping ? new CompletableFuture<>() : Futures.done());
+}
+
     private void remember(Replica replica) {
+if (releasedIds.remove(replica.id())) { return; }
         boolean isCopied = replica.lineage().equals(copied.remove(replica.id()));
         if (isCopied || !isWorthTelling(replica) || replicas.isFenced(replica.id()) || waiting.size() >= MAX_WAITING) {
             return;
@@ -149,6 +173,7 @@ public final class Recollections {
 
     /** For a server that stops: completes once no destroyed replica's rows are only in memory, or they cannot be written. */
     public CompletableFuture<Void> keepUnjudged() {
+stopping = true;
         if (waiting.stream().allMatch(destroyed -> destroyed.rows == null)) {
             return Futures.done();
         }

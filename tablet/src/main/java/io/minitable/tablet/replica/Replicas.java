@@ -1,5 +1,7 @@
 package io.minitable.tablet.replica;
 
+import java.util.function.Function;
+import io.minitable.protocol.NodeRef;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
@@ -60,6 +62,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final ProposalTurns turns;
     private final Worker sender;
     private final Pins pins;
+private final Mender mender;
     private final NodeTime time;
     private final TreeMap<Long, Replica> byId = new TreeMap<>();
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
@@ -69,6 +72,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private @Nullable List<Replica> leading;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private Consumer<Replica> retirementListener = _ -> {};
+private Function<Replica, CompletableFuture<Void>> releaser = _ -> Futures.done();
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
         this.environment = environment;
@@ -83,6 +87,8 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
         this.pins = new Pins(environment);
+this.mender = new Mender(environment, this, store);
+mender.serve();
     }
 
     /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */
@@ -94,6 +100,9 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     void beforeRetiring(Consumer<Replica> listener) {
         retirementListener = listener;
     }
+
+/** Names who says when the rows of a replica that its group has removed may go. */
+void releaseWith(Function<Replica, CompletableFuture<Void>> consent) { releaser = consent; }
 
     /** Names who takes the replicas of absorbed keys off this node. Call it before any group has had a turn. */
     void makeRoomWith(BiFunction<Replica, Absorption, CompletableFuture<Void>> maker) {
@@ -288,6 +297,16 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         incoming.put(groupId, snapshot);
         return Optional.of(snapshot);
     }
+
+@Override
+public CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(long groupId, long lowestIndex, long highestIndex, List<NodeRef> members) {
+return mender.mend(groupId, lowestIndex, highestIndex, members);
+}
+
+@Override
+public CompletableFuture<Void> release(long groupId) {
+return Optional.ofNullable(byId.get(groupId)).map(releaser).orElseGet(Futures::done);
+}
 
     @Override
     public void destroy(long groupId) {

@@ -1,5 +1,6 @@
 package io.minitable.tablet.storage;
 
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -285,6 +286,9 @@ public final class BufferedStore implements Store {
         }
         return acceptedWrites;
     }
+
+@Override
+public List<StoreSnapshot> openSetAside() { return store.openSetAside(); }
 
     @Override
     public void reset() {

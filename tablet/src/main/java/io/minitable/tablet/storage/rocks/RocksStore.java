@@ -90,24 +90,9 @@ public final class RocksStore implements Store {
                 throw e;
             }
             LOG.error("{} is corrupt", directory, e);
-            setAside(directory);
+            DamagedStores.setAside(directory);
             return new RocksDatabase(directory, options);
         }
-    }
-
-    /** Keeps the files, which might hold the last copy of some rows, until the next corruption. */
-    private static void setAside(Path directory) {
-        Path aside = directory.resolveSibling(directory.getFileName() + ".corrupt");
-        try {
-            if (Files.exists(aside)) {
-                MoreFiles.deleteRecursively(aside, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
-            Files.move(directory, aside);
-            DurableFiles.syncEntryOf(aside);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        LOG.error("Moved the store to {}; delete it once the replicas are rebuilt", aside);
     }
 
     @Override
@@ -264,10 +249,19 @@ public final class RocksStore implements Store {
         }
     }
 
+@Override
+public List<StoreSnapshot> openSetAside() { return DamagedStores.openBeside(directory); }
+
     @Override
     public void reset() {
+try {
+// Copies can fill each other's holes only if they have the same rows, as the latest ones are likeliest to.
+flush();
+} catch (StoreException e) {
+LOG.warn("The damaged store cannot be flushed: {}", e.getMessage());
+}
         database.close();
-        setAside(directory);
+        DamagedStores.setAside(directory);
         database = new RocksDatabase(directory, options);
     }
 

@@ -1,0 +1,183 @@
+package io.minitable.tablet.replica;
+
+import com.google.protobuf.ByteString;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.DamagedRowsRequest;
+import io.minitable.protocol.DamagedRowsResponse;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.TabletSnapshotChunk;
+import io.minitable.protocol.TabletSnapshotHeader;
+import io.minitable.replication.SnapshotSink;
+import io.minitable.replication.StateMachine;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Worker;
+import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.tablet.state.DamagedTablet;
+import io.minitable.tablet.state.StoredTablets;
+import io.minitable.tablet.state.WriteResult;
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.Store;
+import io.minitable.tablet.storage.StoreSnapshot;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings back a tablet whose every replica was in a store that has been set aside. It is read from this node's damaged store, as
+ * a snapshot would be, and the log does the rest. Rows that cannot be read come from another member's copy with the same rows.
+ */
+final class Mender {
+    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** The stores are closed so often, so that later ones are found, and one that is deleted frees its space. */
+    private static final Duration KEEP_OPEN = Duration.ofSeconds(5);
+
+    private final Environment environment;
+    private final Replicas replicas;
+    private final Store store;
+    private final Worker reader;
+
+    /** It belongs to the worker. */
+    private @Nullable List<StoreSnapshot> opened;
+
+    private boolean closesSoon;
+
+    Mender(Environment environment, Replicas replicas, Store store) {
+        this.environment = environment;
+        this.replicas = replicas;
+        this.store = store;
+        this.reader = environment.newWorker("tablet-mend", 1);
+    }
+
+    void serve() {
+        environment.rpc().serve(TabletAdminMethods.READ_DAMAGED, request -> readOwn(request.getCopy(),
+                new Span(Space.ROWS, request.getStart().toByteArray(), request.getEnd().toByteArray())));
+    }
+
+    CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(long tabletId, long lowestIndex, long highestIndex, List<NodeRef> members) {
+        return withCopies(tabletId, copies -> copies.filter(copy -> lowestIndex <= copy.index() && copy.index() <= highestIndex).findFirst())
+                .thenCompose(found -> found.filter(_ -> !replicas.ids().contains(tabletId))
+                        .flatMap(copy -> replicas.receive(tabletId, copy.header().toByteString()).map(sink -> new Transfer(copy, sink, members).run()))
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
+                .exceptionally(failure -> {
+                    LOG.error("Tablet {} cannot be mended: {}", tabletId, MinitableException.from(failure).getMessage());
+                    return Optional.empty();
+                });
+    }
+
+    /** Retry records, unlike rows, are the same only in a copy of the very same entry. */
+    private CompletableFuture<DamagedRowsResponse> readOwn(TabletSnapshotHeader wanted, Span span) {
+        return withCopies(wanted.getRecord().getTabletId(), copies -> copies
+                .filter(copy -> span.space() == Space.ROWS ? copy.hasRowsOf(wanted) : copy.header().equals(wanted))
+                .map(copy -> copy.read(span))
+                .filter(Mender::isProgress)
+                .findFirst()
+                .orElse(DamagedRowsResponse.getDefaultInstance()));
+    }
+
+    private static boolean isProgress(DamagedRowsResponse response) {
+        return response.getComplete() || response.getChunk().getKeysCount() > 0;
+    }
+
+    private <T> CompletableFuture<T> withCopies(long tabletId, Function<Stream<DamagedTablet>, T> reading) {
+        if (!closesSoon) {
+            closesSoon = true;
+            environment.loop().schedule(KEEP_OPEN, () -> {
+                closesSoon = false;
+                reader.run(this::close);
+            });
+        }
+        return reader.call(() -> {
+            opened = opened == null ? store.openSetAside() : opened;
+            return reading.apply(opened.stream().flatMap(damaged -> DamagedTablet.find(damaged, tabletId).stream()));
+        });
+    }
+
+    private void close() {
+        if (opened != null) {
+            opened.forEach(StoreSnapshot::close);
+            opened = null;
+        }
+    }
+
+    /** One tablet on its way back into the store. */
+    private final class Transfer {
+        private final TabletSnapshotHeader header;
+        private final long index;
+        private final SnapshotSink<List<WriteResult>> sink;
+        private final List<NodeRef> others;
+        private final Deque<Span> spans;
+        private final CompletableFuture<Optional<StateMachine<List<WriteResult>>>> result = new CompletableFuture<>();
+
+        Transfer(DamagedTablet copy, SnapshotSink<List<WriteResult>> sink, List<NodeRef> members) {
+            this.header = copy.header();
+            this.index = copy.index();
+            this.sink = sink;
+            this.others = members.stream().filter(member -> member.getId() != environment.self().getId()).toList();
+            this.spans = new ArrayDeque<>(StoredTablets.rowSpans(header.getRecord()));
+            spans.addFirst(copy.retryRecords());
+        }
+
+        CompletableFuture<Optional<StateMachine<List<WriteResult>>>> run() {
+            environment.loop().execute(this::step);
+            return result;
+        }
+
+        private void step() {
+            CompletableFuture<Void> step = spans.isEmpty() ? finish() : copy(spans.removeFirst());
+            step.whenComplete((_, failure) -> {
+                if (failure != null) {
+                    sink.abort();
+                    result.completeExceptionally(failure);
+                } else if (!result.isDone()) {
+                    environment.loop().execute(this::step);
+                }
+            });
+        }
+
+        private CompletableFuture<Void> finish() {
+            return sink.finish(index).thenAccept(machine -> {
+                LOG.warn("Tablet {} had no sound replica, and was mended from damaged stores", header.getRecord().getTabletId());
+                result.complete(Optional.of(machine));
+            });
+        }
+
+        private CompletableFuture<Void> copy(Span span) {
+            CompletableFuture<DamagedRowsResponse> read = readOwn(header, span);
+            for (NodeRef other : span.space() == Space.ROWS ? others : List.<NodeRef>of()) {
+                read = read.thenCompose(soFar -> isProgress(soFar) ? CompletableFuture.completedFuture(soFar) : ask(other, span));
+            }
+            return read.thenCompose(response -> {
+                if (!isProgress(response)) {
+                    throw SqlState.DATA_CORRUPTED.error("a part of it is damaged here, and no other server that is up has that part as of the same write");
+                }
+                TabletSnapshotChunk chunk = response.getChunk();
+                if (!response.getComplete()) {
+                    byte[] last = chunk.getKeys(chunk.getKeysCount() - 1).toByteArray();
+                    spans.addFirst(new Span(span.space(), Arrays.copyOf(last, last.length + 1), span.end()));
+                }
+                return chunk.getKeysCount() == 0 ? Futures.done() : sink.write(chunk.toByteString());
+            });
+        }
+
+        private CompletableFuture<DamagedRowsResponse> ask(NodeRef other, Span span) {
+            DamagedRowsRequest request = DamagedRowsRequest.newBuilder().setCopy(header)
+                    .setStart(ByteString.copyFrom(span.start())).setEnd(ByteString.copyFrom(span.end())).build();
+            return environment.rpc().call(other.getAddress(), TabletAdminMethods.READ_DAMAGED, request, TIMEOUT)
+                    .exceptionally(_ -> DamagedRowsResponse.getDefaultInstance());
+        }
+    }
+}

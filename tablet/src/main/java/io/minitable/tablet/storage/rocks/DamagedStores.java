@@ -1,0 +1,87 @@
+package io.minitable.tablet.storage.rocks;
+
+import io.minitable.core.DurableFiles;
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.StoreOptions;
+import io.minitable.tablet.storage.StoreSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The stores in which a checksum has failed. Any may hold the last copy of some rows, so only an operator deletes them. */
+public final class DamagedStores {
+    private static final Logger LOG = LoggerFactory.getLogger(DamagedStores.class);
+    private static final String SUFFIX = ".corrupt";
+    private static final StoreOptions READING = new StoreOptions(1 << 20, 4 << 20);
+
+    private DamagedStores() {}
+
+    static void setAside(Path directory) {
+        Path aside = directory.resolveSibling(directory.getFileName() + SUFFIX);
+        for (int number = 2; Files.exists(aside); number++) {
+            aside = directory.resolveSibling(directory.getFileName() + SUFFIX + "-" + number);
+        }
+        try {
+            Files.move(directory, aside);
+            DurableFiles.syncEntryOf(aside);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LOG.error("Moved the store to {}; delete it once every tablet is ready", aside);
+    }
+
+    public static boolean isOne(Path folder) { return Files.exists(folder.resolve("CURRENT")); }
+
+/** It changes nothing in the folder. */
+public static StoreSnapshot open(Path folder) { return new Reader(new RocksDatabase(folder, READING, true)); }
+
+static List<StoreSnapshot> openBeside(Path directory) {
+        List<StoreSnapshot> opened = new ArrayList<>();
+        for (Path folder : besides(directory)) {
+            try {
+                opened.add(open(folder));
+            } catch (StoreException e) {
+                LOG.warn("{} cannot be opened: {}", folder, e.getMessage());
+            }
+        }
+        return opened;
+    }
+
+    private static List<Path> besides(Path directory) {
+        try (Stream<Path> siblings = Files.list(directory.toAbsolutePath().resolveSibling("."))) {
+            return siblings.filter(path -> String.valueOf(path.getFileName()).startsWith(directory.getFileName() + SUFFIX))
+                    .sorted(Comparator.<Path>comparingLong(path -> path.toFile().lastModified()).reversed())
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private record Reader(RocksDatabase database) implements StoreSnapshot {
+        @Override
+        public byte @Nullable [] get(Space space, byte[] key) {
+            return database.call(rocks -> rocks.get(database.family(space), key));
+        }
+
+        @Override
+        public StoreCursor cursor(Span span) {
+            return RocksCursor.open(database, null, span);
+        }
+
+        @Override
+        public void close() {
+            database.close();
+        }
+    }
+}

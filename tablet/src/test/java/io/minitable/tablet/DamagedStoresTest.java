@@ -1,0 +1,115 @@
+package io.minitable.tablet;
+
+import static io.minitable.tablet.Requests.puts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import io.minitable.core.Key;
+import io.minitable.tablet.state.ReadableRows;
+import io.minitable.tablet.storage.StoreSnapshot;
+import io.minitable.tablet.storage.rocks.DamagedStores;
+import io.minitable.tablet.VirtualServers.Server;
+import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.StoreOptions;
+import io.minitable.tablet.storage.rocks.RocksStore;
+import io.minitable.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import io.minitable.protocol.GroupSnapshotRequest;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A checksum fails in the store of every replica, each time in other rows. */
+class DamagedStoresTest {
+    private static final int ROWS = 20_000;
+    private static final int SECOND_TABLET_KEY = ROWS - 1;
+
+    @TempDir
+    Path folder;
+
+    private VirtualServers cluster;
+    private List<Server> members;
+
+    @BeforeEach
+    void fill() {
+        cluster = new VirtualServers(Map.of(), i -> new RocksStore(folder.resolve("store" + i), StoreOptions.DEFAULT));
+        members = cluster.servers.subList(0, 3);
+        for (int key = 0; key < ROWS; key += 1_000) {
+            cluster.write(puts(key, key + 1_000, "a"));
+        }
+        cluster.split(SECOND_TABLET_KEY, Requests.TABLET + 1);
+        cluster.world.runFor(Duration.ofSeconds(3));
+    }
+
+    @AfterEach
+    void close() {
+        cluster.servers.forEach(server -> server.store.close());
+    }
+
+    @Test
+    void theCopiesFillEachOthersHolesAndATabletThatWasNotHitComesBackToo() throws IOException {
+        List<String> rows = members.getFirst().rowsAround(0);
+        for (int position = 0; position < members.size(); position++) {
+            damage(position);
+        }
+        cluster.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(members).allSatisfy(server -> {
+            assertThat(server.rowsAround(0)).hasSize(ROWS - 1).isEqualTo(rows);
+            assertThat(server.rowsAround(SECOND_TABLET_KEY)).hasSize(1);
+        });
+        assertThat(cluster.write(puts(0, 1, "b"))).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(value = "damaged copies fill each other's holes only if they end at the same write", failsWith = "a replica came back")
+    void copiesThatEndAtDifferentWritesAreMended() throws IOException {
+        Server leader = cluster.leader(0);
+        List<Server> order = Stream.concat(members.stream().filter(server -> !server.equals(leader)), Stream.of(leader)).toList();
+        cluster.world.network().hold(packet -> packet.message() instanceof GroupSnapshotRequest);
+        for (Server server : order) {
+            cluster.write(puts(0, 1, server.node().getName()));
+            cluster.world.runFor(Duration.ofSeconds(2));
+            damage(members.indexOf(server));
+        }
+        cluster.world.runFor(Duration.ofSeconds(60));
+
+        assertThat(members.stream().anyMatch(server -> server.holding(0) != null)).as("a replica came back").isTrue();
+    }
+
+@Test
+void allButOneBlockOfADamagedStoreCanBeSalvaged() throws IOException {
+damage(0);
+cluster.until(() -> Files.exists(folder.resolve("store0.corrupt")));
+
+List<Key> keys = new ArrayList<>();
+try (StoreSnapshot store = DamagedStores.open(folder.resolve("store0.corrupt"))) {
+assertThat(ReadableRows.scan(store, Requests.TABLE, row -> keys.add(row.key()))).isPositive();
+}
+assertThat(keys).doesNotHaveDuplicates().hasSizeBetween(ROWS - 600, ROWS - 1);
+}
+
+    private void damage(int position) throws IOException {
+        Server server = members.get(position);
+        server.store.flush();
+        List<Path> files;
+        try (Stream<Path> all = Files.list(folder.resolve("store" + position))) {
+            files = all.filter(file -> file.toString().endsWith(".sst")).toList();
+        }
+        Path largest = files.stream().max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+        byte[] bytes = Files.readAllBytes(largest);
+        bytes[bytes.length * (position + 1) / 5] ^= 1;
+        Files.write(largest, bytes, StandardOpenOption.WRITE);
+        assertThatThrownBy(() -> Stream.concat(files.stream(), files.stream()).forEach(_ -> server.store.scrub())).isInstanceOf(StoreException.class);
+    }
+}
