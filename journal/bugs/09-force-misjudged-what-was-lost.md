@@ -12,12 +12,13 @@ Restored rows keep their old timestamps. Old copies also outranked a replica wit
 
 - The notice gives the survivor's last change, or the point where it parted from another replica or from the controllers' witness (`Survivors`). It is 1970 if the survivor has had nothing but restored rows.
 - A replica that is given up is sent the lineages that its keys have now (`Abandoner`), and works out where it parted from them (`Shortfall`).
+- A tablet stores when it was first written. If that is after the parting, restored rows may have come after it too, and all its rows count.
 - A replica that has all the writes of another, and more, is preferred to it.
 
 **Considered.** Storing the survivor's lineage with the force. That misses later forces and rollbacks, and the entries that the survivor had not applied yet.
 
 **Cost.** Two more calls before an old replica stops, and it waits for the successor to start. New fields in calls between nodes; the controllers' log is unchanged. The notice's time is earlier than it need be for an idle tablet.
 
-**Left.** A file's note is not rewritten when a later force loses more; `salvage --all` has those rows. Restored rows are still hidden if the survivor is an old copy from the middle of a restore that has since taken other writes, and so has the replica that returns.
+**Left.** A file's note is not rewritten when a later force loses more; `salvage --all` has those rows.
 
-**Test.** `ForceLossesTest`.
+**Test.** `ForceLossesTest`, and `ShortfallTest` for restored rows.

@@ -113,7 +113,9 @@ final class ForcedRecovery {
 
     private CompletableFuture<ControlResult> force(long requestId, TabletEntry entry, boolean acceptEmpty) {
         long tabletId = entry.getTablet().getTabletId();
-        if (tablets.leader(entry.getTablet()).isPresent()) {
+TableTablets table = term.directory().table(entry.getTablet().getTableId()).orElseThrow();
+boolean hasLeader = tablets.leader(entry.getTablet()).isPresent();
+if (hasLeader && !(acceptEmpty && table.isFollowedByGap(entry.getTablet()))) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "tablet " + tabletId + " has a leader, so there is nothing to force",
                     "Lost replicas of a tablet that still has its majority are replaced by themselves.");
@@ -121,8 +123,6 @@ final class ForcedRecovery {
         // Learners and former members count too, and so do the replicas that it was to be made from.
         // Outdated replicas of other tablets may have its rows.
         LongPredicate isOwn = id -> id == tabletId || id == entry.getPredecessorId();
-        TableTablets table =
-                term.directory().table(entry.getTablet().getTableId()).orElseThrow();
         return commands.inspect(
                         nodes,
                         tablets,
@@ -135,9 +135,9 @@ final class ForcedRecovery {
                                                         && replica.getVersion() >= other.getVersion())
                                                 .isEmpty()
                                         && !table.hasAbandoned(replica.getTabletId())))
-                .thenCompose(found -> plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
+                .thenCompose(found -> hasLeader ? fillGap(table, entry.getTablet(), found) : plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
-                    requireNoGatewayBeyondReach(entry, command);
+requireNoGatewayBeyondReach(entry, command);
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
                             .propose(ControlCommand.newBuilder()
@@ -161,8 +161,7 @@ final class ForcedRecovery {
         List<TabletCommands.Found> absorbed = bestFirst.stream()
                 .filter(each ->
                         term.directory().tablet(each.tablet().getTabletId()).isEmpty()
-                                && TableTablets.hasAbsorbed(/* tablet= */ heir(table, each), /* other= */ each.tablet())
-                                && childInService(each).isEmpty())
+                                && TableTablets.hasAbsorbed(/* tablet= */ heir(table, each), /* other= */ each.tablet()))
                 .filter(each -> !isOwn.test(each.tablet().getTabletId())
                         && seenIds.add(each.tablet().getTabletId()))
                 .toList();
@@ -176,10 +175,30 @@ final class ForcedRecovery {
                 .map(survivor -> CompletableFuture.completedFuture(
                         fromSurvivor(tablet, survivor, survivors.completeUntil(survivor))))
                 .orElseGet(() -> fromNothing(table, tablet, found, acceptEmpty))
-                .thenApply(command -> command.addAllAbsorbed(absorbed.stream()
-                        .map(each -> survivor(each, survivors.completeUntil(each)))
-                        .toList()));
-    }
+                .thenApply(command -> spare(table, tablet, command.addAllAbsorbed(absorbed.stream().map(each -> survivor(each, survivors.completeUntil(each))).toList())));
+}
+
+/** A child that has a replica of its own has all that a survivor from before its split has of its keys, and more. */
+private ControlCommand.ForceTablet.Builder spare(TableTablets table, TabletDescriptor forced, ControlCommand.ForceTablet.Builder command) {
+if (!command.hasSurvivor()) { return command; }
+List<Long> sparedIds = Stream.concat(Stream.of(command.getSurvivor()), command.getAbsorbedList().stream())
+.map(ControlCommand.Survivor::getTablet)
+.flatMap(held -> table.overlapping(Messages.range(held.getKeys())).stream().filter(other -> !TableTablets.hasAbsorbed(held, other.getTablet())))
+.filter(other -> tablets.isHeld(other.getTablet().getTabletId()) || (other.getPredecessorId() != command.getSurvivor().getTablet().getTabletId() && tablets.isHeld(other.getPredecessorId())))
+.map(other -> other.getTablet().getTabletId())
+.filter(id -> id != forced.getTabletId())
+.distinct().toList();
+return sparedIds.isEmpty() ? command : command.addAllSparedTabletIds(sparedIds).setNotice(command.getNotice() + "; these tablets have later replicas of their own, and keep their keys: " + sparedIds);
+}
+
+/** The keys after a tablet may be in a child that the controllers never heard of. One that has a replica is listed by now, or soon. */
+private CompletableFuture<ControlCommand.ForceTablet.Builder> fillGap(TableTablets table, TabletDescriptor tablet, List<TabletCommands.Found> found) {
+Key start = Key.from(tablet.getKeys().getEnd());
+if (tablets.isBehind(tablet) || found.stream().anyMatch(each -> table.isInGap(each.tablet()))) {
+throw SqlState.NOT_IN_PREREQUISITE_STATE.error("a server has a replica of the keys after tablet " + tablet.getTabletId(), "Wait until minitable.tablets lists it.");
+}
+return emptyTablet("no replica of the keys from (" + start + ") to the next tablet is left; their rows are lost, and an empty tablet takes them").thenApply(command -> command.setFillsGap(true));
+}
 
     /**
      * Writes need no controllers, so a majority that is only cut off goes on serving a gateway on its side, which cannot tell that
@@ -190,7 +209,7 @@ final class ForcedRecovery {
                 term.directory().table(entry.getTablet().getTableId()).orElseThrow();
         List<TabletEntry> givenUp = new ArrayList<>(List.of(entry));
         if (command.hasSurvivor()) {
-            table.coveredBy(command.getSurvivor().getTablet())
+            table.coveredBy(command.getSurvivor().getTablet()).stream().filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
                     .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
         }
         List<String> gateways = nodes.servers(NodeRole.GATEWAY).stream()
@@ -231,13 +250,6 @@ final class ForcedRecovery {
                 .build();
     }
 
-    /** A tablet that has a leader, and was split off keys that the replica still holds. */
-    private Optional<TabletDescriptor> childInService(TabletCommands.Found found) {
-        return term.directory().table(found.tablet().getTableId()).orElseThrow().coveredBy(found.tablet()).stream()
-                .filter(child -> tablets.leader(child).isPresent() && !TableTablets.hasAbsorbed(found.tablet(), child))
-                .findFirst();
-    }
-
     private Attempt attempt(long requestId, long tabletId) {
         Attempt attempt = attempts.get(tabletId);
         if (attempt == null || attempt.requestId != requestId) {
@@ -250,12 +262,6 @@ final class ForcedRecovery {
 
     private ControlCommand.ForceTablet.Builder fromSurvivor(
             TabletDescriptor tablet, TabletCommands.Found survivor, long completeUntil) {
-        childInService(survivor).ifPresent(child -> {
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "the replica on %s predates the split that made tablet %d, which is in service"
-                            .formatted(survivor.node().getName(), child.getTabletId()),
-                    "Bring back a newer replica, or stop that node to start the tablet empty.");
-        });
         boolean lacksKeys = survivor.tablet().getGrownVersion() < tablet.getGrownVersion()
                 && Messages.range(tablet.getKeys())
                         .endsAfter(Messages.range(survivor.tablet().getKeys()));
@@ -300,14 +306,13 @@ final class ForcedRecovery {
                                     String.join(", ", TabletChanges.names(tablet.getVotersList()))),
                     "Bring one of them back. To give its keys to an empty tablet instead, pass accept_empty => true.");
         }
-        catalog.requireEnoughServers();
-        return placement
-                .placeNew(1)
-                .thenApply(placed -> ControlCommand.ForceTablet.newBuilder()
-                        .setEmptyOn(ControlCommand.NodeSet.newBuilder().addAllNodes(placed.getFirst()))
-                        .setNotice("no replica of tablet " + tablet.getTabletId()
-                                + " is left; all its rows are lost, and an empty tablet takes its keys"));
-    }
+return emptyTablet("no replica of tablet " + tablet.getTabletId() + " is left; all its rows are lost, and an empty tablet takes its keys");
+}
+
+private CompletableFuture<ControlCommand.ForceTablet.Builder> emptyTablet(String notice) {
+catalog.requireEnoughServers();
+return placement.placeNew(1).thenApply(placed -> ControlCommand.ForceTablet.newBuilder().setEmptyOn(ControlCommand.NodeSet.newBuilder().addAllNodes(placed.getFirst())).setNotice(notice));
+}
 
     private Operation progress(Attempt attempt) {
         return () -> term.state()

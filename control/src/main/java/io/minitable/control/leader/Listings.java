@@ -108,7 +108,7 @@ final class Listings {
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
                 .setState(state(table, entry))
-                .setDetail(Stream.concat(troubles(table, tablet).stream(), remedy(entry, lastWithSurvivor).stream())
+                .setDetail(Stream.concat(troubles(table, tablet).stream(), remedy(table, entry, lastWithSurvivor).stream())
                         .collect(Collectors.joining("; ")))
                 .build();
     }
@@ -148,10 +148,10 @@ troubles.add("it is being mended from the damaged stores in minitable.kept_data,
         if (tablet.getFrozen()) {
             troubles.add("its keys wait for the tablet before it to absorb them");
         }
-        if (table.isFollowedByGap(tablet)) {
+        if (table.isFollowedByGap(tablet) && tablets.leader(tablet).isPresent()) {
             troubles.add(
                     "the keys from (" + Key.from(tablet.getKeys().getEnd())
-                            + ") on are in a tablet that no leader has reported; if this lasts, start the servers that are down, or else restore the table from a backup");
+                            + ") on are in a tablet that no leader has reported; if this lasts, start the servers that are down or, if that data is lost for good, give those keys to an empty tablet: " + forceCall(tablet, true));
         }
         return troubles;
     }
@@ -160,7 +160,7 @@ troubles.add("it is being mended from the damaged stores in minitable.kept_data,
      * What ends the block of a tablet that may have had a leader and has none. If it has no replica, its rows may be in old ones of
      * the nearest tablet before it that has any.
      */
-    private Optional<String> remedy(TabletEntry entry, TabletDescriptor lastWithSurvivor) {
+    private Optional<String> remedy(TableTablets table, TabletEntry entry, TabletDescriptor lastWithSurvivor) {
         TabletDescriptor tablet = entry.getTablet();
         boolean isNew = !entry.getStarted()
                 && entry.getPredecessorId() == 0
@@ -168,17 +168,17 @@ troubles.add("it is being mended from the damaged stores in minitable.kept_data,
         if (isNew || tablets.leader(tablet).isPresent()) {
             return Optional.empty();
         }
-        List<NodeRef> down = tablet.getVotersList().stream()
-                .filter(voter -> !nodes.isUp(voter.getId()))
-                .toList();
-        boolean hasSurvivor = hasSurvivor(tablet);
+// A force of old copies also gives up the children that they know nothing of.
+Stream<TabletDescriptor> children = tablets.isBehind(tablet) ? table.coveredBy(tablets.status(tablet.getTabletId()).report().getTablet()).stream().filter(child -> !tablets.isHeld(child.getTabletId())) : Stream.empty();
+List<NodeRef> down = Stream.concat(Stream.of(tablet), children).flatMap(each -> each.getVotersList().stream()).filter(voter -> !nodes.isUp(voter.getId())).distinct().toList();
+boolean hasSurvivor = hasSurvivor(tablet) || tablets.isHeld(entry.getPredecessorId());
         boolean otherFirst = !hasSurvivor && hasOnlyOldSurvivors(lastWithSurvivor);
         return Optional.of("%s, %s%s"
                 .formatted(
                         down.isEmpty()
                                 ? "if this lasts"
                                 : "start " + String.join(" and ", TabletChanges.names(down))
-                                        + (down.size() == 1 && hasSurvivor
+                                        + (down.size() == 1 && hasSurvivor && !tablets.isBehind(tablet)
                                                 ? ", with an empty folder if its own is lost; if the tablet still waits"
                                                 : " or, if that data is lost for good"),
                         otherFirst ? "first force the tablet whose older replicas may have its rows: " : "",
@@ -195,7 +195,7 @@ return nodes.setAside().stream().filter(kept -> kept.getName().contains(NodeMemo
     }
 
     private boolean hasSurvivor(TabletDescriptor tablet) {
-        return tablets.isBehind(tablet) || survivors(tablet).findAny().isPresent();
+        return tablets.isBehind(tablet) || survivors(tablet).findAny().isPresent() || tablets.isHeld(tablet.getTabletId());
     }
 
     private boolean hasOnlyOldSurvivors(TabletDescriptor tablet) {

@@ -151,7 +151,8 @@ final class TableLifecycle {
                                     .setOnlyIfEmpty(true)
                                     .build());
                 } else if (table.isPresent() && isUnlisted(table.get(), replica.getTabletId())) {
-                    deleteIfAbsorbed(node, replica);
+                    listIfInGap(node, table.get(), replica);
+deleteIfAbsorbed(node, replica);
                 } else if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
                     deletion(node.getId(), replica).ifPresent(request -> delete(node, request));
                 } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
@@ -164,6 +165,13 @@ final class TableLifecycle {
     private boolean isUnlisted(TableTablets table, long tabletId) {
         return term.directory().tablet(tabletId).isEmpty() && !table.hasAbandoned(tabletId);
     }
+
+/** A child that has no leader to report it has to be listed all the same, or it could not be forced. */
+private void listIfInGap(NodeRef node, TableTablets table, TabletReplicaReport replica) {
+if (replica.getCondition() != ReplicaCondition.REPLICA_HEALTHY) {
+commands.inspect(node, replica.getTabletId()).thenAccept(answer -> answer.map(InspectReplicaResponse::getTablet).filter(table::isInGap).ifPresent(tablets::learn));
+}
+}
 
     /** A tablet that the directory lacks may also be a split's child that has not been reported yet. */
     private void deleteIfAbsorbed(NodeRef node, TabletReplicaReport replica) {

@@ -121,7 +121,7 @@ public final class TabletDirectory {
                 dropAbandonedWithin(reported);
                 dropAbsorbedBy(reported);
                 TabletEntry.Builder after =
-                        before.toBuilder().setTablet(reported).setStarted(true).clearPredecessorId();
+                        before.toBuilder().setTablet(reported).setStarted(true).clearPredecessorId().clearPredecessorKeys();
                 // A plan from before a merge would revive the id of the tablet that was absorbed.
                 put(
                         reported.getGrownVersion() == before.getTablet().getGrownVersion()

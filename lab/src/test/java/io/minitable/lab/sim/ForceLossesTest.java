@@ -3,6 +3,13 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.testing.KnownBug;
+import java.util.stream.Stream;
+import io.minitable.protocol.Mutation;
+import io.minitable.client.Table;
+import io.minitable.client.Write;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.ClientOptions;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.protocol.HistoryReport;
@@ -114,6 +121,23 @@ class ForceLossesTest {
         scene.world.await(scene.cluster.control().drainNode("g2"));
         assertThat(force()).endsWith("have not been told: g2");
     }
+
+@Test
+@KnownBug(value = "old replicas serve a Java client that is cut off with them", failsWith = "the write was acknowledged")
+void aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce() {
+SimulatedNode far = scene.cluster.add("far", NodeRole.SAMPLE);
+scene.runSeconds(3);
+Table table = MinitableClient.on(far.process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS).table(scene.table());
+Write write = new Write(Mutation.Kind.PUT, Key.of(KEY), Workload.SCHEMA.valueOf(List.of(KEY, 1L)), 0);
+scene.world.await(table.write(write));
+List<SimulatedNode> side = List.of(far, majority.getFirst(), majority.getLast());
+Stream.concat(scene.cluster.nodes().stream(), Stream.of(scene.cluster.operator())).filter(node -> !side.contains(node))
+.forEach(node -> side.forEach(other -> scene.network.cut(node.name(), other.name())));
+force();
+
+boolean acknowledged = scene.world.await(table.write(write).handle((_, failure) -> failure == null));
+assertThat(acknowledged).as("the write was acknowledged").isFalse();
+}
 
     @Test
     void aRollbackAfterACleanStopIsSeen() {

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import java.util.stream.Stream;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
@@ -96,7 +97,7 @@ public final class Abandonments {
                 && !replica.tablet()
                         .record()
                         .getKeys()
-                        .equals(request.getSuccessor().getKeys())) {
+                        .equals(request.hasHeldKeys() ? request.getHeldKeys() : request.getSuccessor().getKeys())) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + replica.id() + " has split since it was forced");
         }
         StoredTablets.beginAbandoning(keeper.store(), request);
@@ -115,30 +116,31 @@ public final class Abandonments {
         if (!keeper.canWrite()) {
             return finishLater(replica, request);
         }
-        if (request.hasSuccessor()) {
-            Replica heir = replicas.succeed(replica, request.getSuccessor());
-            LOG.warn("Tablet {} was forced, and goes on from this replica as tablet {}", replica.id(), heir.id());
-            return host.create(heir.id(), heir);
-        }
-        Shortfall shortfall = new Shortfall(replica.tablet(), request);
-        AbandonReplicaRequest judged = request.toBuilder()
-                .clearPresent()
-                .setInheritedUntil(shortfall.inheritedUntil())
-                .build();
-        FrozenTablet tablet = replica.tablet().freeze();
-        String note = "%s had later writes in tablet %d, which was forced, and has set its rows aside"
-                .formatted(environment.self().getName(), replica.id());
-        return save(tablet, fileName(tablet, ""), judged, "was forced")
-                .whenComplete((_, _) -> tablet.close())
-                .thenAccept(hasRows -> lossListener.accept(shortfall.losses(hasRows, note)))
-                .exceptionallyCompose(failure -> {
-                    LOG.warn(
-                            "The rows of tablet {} cannot be set aside yet: {}",
-                            replica.id(),
-                            MinitableException.from(failure).getMessage());
-                    return finishLater(replica, request);
-                });
-    }
+Shortfall shortfall = new Shortfall(replica.tablet(), request);
+if (request.hasSuccessor() && (!request.hasHeldKeys() || shortfall.inheritedUntil() >= replica.tablet().unchangedSince())) {
+return succeed(replica, request);
+}
+AbandonReplicaRequest judged = request.toBuilder().clearPresent().setInheritedUntil(shortfall.inheritedUntil()).build();
+FrozenTablet tablet = replica.tablet().freeze();
+return save(tablet, fileName(tablet, ""), judged, "was forced").handle((hasRows, failure) -> {
+tablet.close();
+if (failure != null) {
+LOG.warn("The rows of tablet {} cannot be set aside yet: {}", replica.id(), MinitableException.from(failure).getMessage());
+return finishLater(replica, request);
+}
+if (request.hasSuccessor()) {
+return replicas.holds(replica) && keeper.canWrite() ? succeed(replica, request) : finishLater(replica, request);
+}
+lossListener.accept(shortfall.losses(hasRows, "%s had later writes in tablet %d, which was forced, and has set its rows aside".formatted(environment.self().getName(), replica.id())));
+return Futures.done();
+}).thenCompose(rest -> rest);
+}
+
+private CompletableFuture<Void> succeed(Replica replica, AbandonReplicaRequest request) {
+List<Replica> heirs = replicas.succeed(replica, Stream.concat(Stream.of(request.getSuccessor()), request.getFurtherSuccessorsList().stream()).toList());
+heirs.forEach(heir -> LOG.warn("Tablet {} was forced, and goes on from this replica as tablet {}", replica.id(), heir.id()));
+return Futures.all(heirs.stream().map(heir -> host.create(heir.id(), heir)).toList()).thenAccept(_ -> {});
+}
 
     private CompletableFuture<Void> finishLater(Replica replica, AbandonReplicaRequest request) {
         return environment.loop().after(RETRY).thenCompose(_ -> finish(replica, request));

@@ -168,7 +168,7 @@ if (releasedIds.remove(replica.id())) { return; }
 
     private void store(Destroyed destroyed) {
         waiting.add(destroyed);
-        StoredRecollections.add(keeper.store(), destroyed.recollection);
+if (!keeper.store().isCorrupt()) { StoredRecollections.add(keeper.store(), destroyed.recollection); }
     }
 
     /** For a server that stops: completes once no destroyed replica's rows are only in memory, or they cannot be written. */

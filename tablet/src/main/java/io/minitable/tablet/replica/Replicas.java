@@ -221,11 +221,11 @@ void releaseWith(Function<Replica, CompletableFuture<Void>> consent) { releaser 
         return add(StoredTablets.create(store, descriptor));
     }
 
-    /** Makes a new tablet of a withdrawn replica's rows. */
-    Replica succeed(Replica survivor, TabletDescriptor successor) {
-        retire(survivor);
-        return add(StoredTablets.succeed(survivor.tablet(), successor));
-    }
+/** Makes new tablets of a withdrawn replica's rows. */
+List<Replica> succeed(Replica survivor, List<TabletDescriptor> successors) {
+retire(survivor);
+return StoredTablets.succeed(survivor.tablet(), successors).stream().map(this::add).toList();
+}
 
     Replica add(Tablet tablet) {
         Replica replica = new Replica(this, environment, turns, clock, keeper, tablet);

@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.tablet.storage.Span;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -112,10 +113,16 @@ public final class Tablet {
         return tablet;
     }
 
-    /** Hands its rows, time and retry records to a tablet with this record, in one batch that also ends this one. */
-    Tablet succeededBy(TabletRecord successor) {
-        return found(store, successor, progress(0), retries.copy(), batch -> batch.delete(StateKeys.everything(id())));
-    }
+/** Hands its rows, time and retry records to tablets with these records, in one batch that also ends this one. */
+List<Tablet> succeededBy(List<TabletRecord> successors, List<Span> droppedRows) {
+List<Tablet> heirs = successors.stream().map(successor -> new Tablet(store, successor, progress(0), retries.copy(), new ChangeTail(last))).toList();
+store.write(batch -> {
+batch.delete(StateKeys.everything(id()));
+droppedRows.forEach(batch::delete);
+heirs.forEach(heir -> heir.save(batch));
+});
+return heirs;
+}
 
     /** Whether the entry may change which keys the tablet serves. */
     public static boolean reshapes(TabletCommand command) {
@@ -156,7 +163,7 @@ public final class Tablet {
         lastWrite = command.getWritesCount() > 0 ? last : lastWrite;
         boolean firstWritten = writes.isWritten() && !record.getWritten();
         if (firstWritten) {
-            record = record.toBuilder().setWritten(true).build();
+            record = record.toBuilder().setWritten(true).setWrittenSince(last).build();
         }
 
         boolean altered =
