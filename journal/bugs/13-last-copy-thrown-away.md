@@ -8,7 +8,7 @@
 
 **Fix.** Without a verdict the rows go to a file after 3 s, or when the server stops. The file is deleted once the controllers have found nothing lost ten times, a second apart. A failed write is repeated.
 
-A replica that its group has removed stays in the store until then, so a crash only brings it back.
+A server that has not heard the controllers since it started has no catalog, so `salvage` then takes the columns from the one in its folder. A replica that its group has removed stays in the store until then, so a crash only brings it back.
 
 **Cost.** A removal waits for one call to the controllers, or for 3 s and the file. While they are away, each replica that leaves a server or is replaced by a snapshot is written out once, compressed.
 

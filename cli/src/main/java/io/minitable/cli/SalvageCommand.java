@@ -3,22 +3,24 @@ package io.minitable.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.control.agent.NodeMemory;
-import io.minitable.rpc.cluster.Catalog;
-import io.minitable.tablet.state.ReadableRows;
-import io.minitable.tablet.storage.StoreSnapshot;
-import io.minitable.tablet.storage.rocks.DamagedStores;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AbandonedRowsHeader;
+import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.StoredRow;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sample.store.ColumnShard;
 import io.minitable.sample.store.ColumnStorage;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
+import io.minitable.tablet.state.ReadableRows;
+import io.minitable.tablet.storage.StoreSnapshot;
+import io.minitable.tablet.storage.rocks.DamagedStores;
 import java.io.BufferedInputStream;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -52,24 +54,21 @@ final class SalvageCommand implements Callable<Integer> {
             .setQuoteMode(QuoteMode.ALL_NON_NULL)
             .get();
 
-    @Parameters(
-            paramLabel = "FILE",
-            description =
-                    "A file or folder that minitable.kept_data lists.")
+    @Parameters(paramLabel = "FILE", description = "A file or folder that minitable.kept_data lists.")
     private Path file = Path.of("");
 
     @Option(names = "--all", description = "Also the rows that the force kept.")
     private boolean all;
 
-@Option(names = "--table", paramLabel = "NAME", description = "The table to print, of a damaged tablet store.")
-private @Nullable String table;
+    @Option(names = "--table", paramLabel = "NAME", description = "The table to print, of a damaged tablet store.")
+    private @Nullable String table;
 
     @Override
     public Integer call() throws IOException {
         CSVPrinter out = CSV.print(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
         if (DamagedStores.isOne(file)) {
-printDamagedStore(out);
-} else if (Files.isDirectory(file)) {
+            printDamagedStore(out);
+        } else if (Files.isDirectory(file)) {
             printSampleStore(out);
         } else {
             printTabletRows(out);
@@ -78,47 +77,50 @@ printDamagedStore(out);
         return 0;
     }
 
-/** The columns come from the catalog in the node's folder, two levels up. */
-private void printDamagedStore(CSVPrinter out) throws IOException {
-if (table == null) {
-throw SqlState.INVALID_PARAMETER_VALUE.error(file + " holds many tables", "Name one with --table.");
-}
-Catalog.Table found = new Catalog(NodeMemory.in(file.resolve("../..")).catalog()).requireTable(table);
-TableSchema schema = found.schema().withoutDropped();
-printHeaderWithTimestamp(schema, out);
-try (StoreSnapshot store = DamagedStores.open(file)) {
-int holes = ReadableRows.scan(store, found.id(), row -> printWithTimestamp(schema, row.toMessage(), out));
-out.flush();
-if (holes > 0) {
-throw SqlState.DATA_CORRUPTED.error("the rows in " + holes + " damaged places are missing from the output", "The damaged stores of other servers may have them.");
-}
-}
-}
+    private void printDamagedStore(CSVPrinter out) throws IOException {
+        if (table == null) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(file + " holds many tables", "Name one with --table.");
+        }
+        Catalog.Table found = catalogAt("../..").requireTable(table);
+        TableSchema schema = found.schema().withoutDropped();
+        printHeaderWithTimestamp(schema, out);
+        try (StoreSnapshot store = DamagedStores.open(file)) {
+            int holes = ReadableRows.scan(store, found.id(), row -> printWithTimestamp(schema, row.toMessage(), out));
+            out.flush();
+            if (holes > 0) {
+                throw SqlState.DATA_CORRUPTED.error(
+                        "the rows in " + holes + " damaged places are missing from the output",
+                        "The damaged stores of other servers may have them.");
+            }
+        }
+    }
 
-private static void printHeaderWithTimestamp(TableSchema schema, CSVPrinter out) throws IOException {
-out.print(TableSchema.COMMIT_TIMESTAMP);
-out.printRecord(schema.columns().stream().map(Column::name));
-}
+    private static void printHeaderWithTimestamp(TableSchema schema, CSVPrinter out) throws IOException {
+        out.print(TableSchema.COMMIT_TIMESTAMP);
+        out.printRecord(schema.columns().stream().map(Column::name));
+    }
 
-private static void printWithTimestamp(TableSchema schema, StoredRow row, CSVPrinter out) {
-try {
-out.print(row.getCommitTimestamp());
-print(schema, row, out);
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    private static void printWithTimestamp(TableSchema schema, StoredRow row, CSVPrinter out) {
+        try {
+            out.print(row.getCommitTimestamp());
+            print(schema, row, out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     /** The last version of each row, with its commit timestamp, by which an operator picks the lost ones. */
     private void printSampleStore(CSVPrinter out) throws IOException {
         try (ColumnShard store = ColumnStorage.inspect(file)) {
             TableSchema schema = store.schema().withoutDropped();
-printHeaderWithTimestamp(schema, out);
-for (long bandId : store.floors().keySet()) {
-store.scan(bandId, KeyRange.ALL, Long.MAX_VALUE, row -> printWithTimestamp(schema, row, out));
-}}}
+            printHeaderWithTimestamp(schema, out);
+            for (long bandId : store.floors().keySet()) {
+                store.scan(bandId, KeyRange.ALL, Long.MAX_VALUE, row -> printWithTimestamp(schema, row, out));
+            }
+        }
+    }
 
-private void printTabletRows(CSVPrinter out) throws IOException {
+    private void printTabletRows(CSVPrinter out) throws IOException {
         try (InputStream stored = Files.newInputStream(file);
                 InputStream rows = new BufferedInputStream(new GZIPInputStream(stored))) {
             AbandonedRowsHeader header = AbandonedRowsHeader.parseDelimitedFrom(rows);
@@ -126,12 +128,7 @@ private void printTabletRows(CSVPrinter out) throws IOException {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error(
                         file + " does not hold rows in a format that this version reads");
             }
-            if (!header.getRequest().hasTable()) {
-                throw SqlState.UNDEFINED_TABLE.error(
-                        "the table of " + file + " had been dropped, so its columns are unknown");
-            }
-            TableSchema schema =
-                    Messages.schema(header.getRequest().getTable().getSchema()).withoutDropped();
+            TableSchema schema = Messages.schema(tableOf(header).getSchema()).withoutDropped();
             out.printRecord(schema.columns().stream().map(Column::name));
             for (StoredRow row = StoredRow.parseDelimitedFrom(rows);
                     row != null;
@@ -141,6 +138,25 @@ private void printTabletRows(CSVPrinter out) throws IOException {
                 }
             }
         }
+    }
+
+    private TableDescriptor tableOf(AbandonedRowsHeader header) throws IOException {
+        if (header.getRequest().hasTable()) {
+            return header.getRequest().getTable();
+        }
+        Catalog catalog = catalogAt("../../..");
+        return catalog.table(header.getTableId())
+                .map(Catalog.Table::descriptor)
+                .or(() -> catalog.keptTable(header.getTableId()).map(KeptTable::getTable))
+                .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error(
+                        "the columns of " + file + " are unknown",
+                        "Unless its table was dropped, read the file in its place in the node's data folder."));
+    }
+
+    /** The last catalog of the node whose data folder is so far above the file. */
+    private Catalog catalogAt(String upwards) throws IOException {
+        return new Catalog(
+                NodeMemory.in(file.toRealPath().resolve(upwards).normalize()).catalog());
     }
 
     private static void print(TableSchema schema, StoredRow row, CSVPrinter out) throws IOException {

@@ -1,9 +1,9 @@
 package io.minitable.replication;
 
-import java.util.List;
+import com.google.protobuf.ByteString;
 import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.Futures;
-import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,16 +27,19 @@ public interface StateStore<R> {
      */
     Optional<SnapshotSink<R>> receive(long groupId, ByteString header);
 
-/**
- * The last resort of a group that has no machine here, and none to be had from its members: makes one of what is left of a store
- * that was damaged. It is durable, and its index is within the bounds. The future does not fail.
- */
-default CompletableFuture<Optional<StateMachine<R>>> mend(long groupId, long lowestIndex, long highestIndex, List<NodeRef> members) {
-return CompletableFuture.completedFuture(Optional.empty());
-}
+    /**
+     * The last resort of a group that has no machine here, and none to be had from its members: makes one of what is left of a store
+     * that was damaged. It is durable, and its index is within the bounds. The future does not fail.
+     */
+    default CompletableFuture<Optional<StateMachine<R>>> mend(
+            long groupId, long lowestIndex, long highestIndex, List<NodeRef> members) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
 
-/** Completes once the state of a replica that its group has removed may be destroyed. A restart meanwhile brings it back. */
-default CompletableFuture<Void> release(long groupId) { return Futures.done(); }
+    /** Completes once the state of a replica that its group has removed may be destroyed. A restart meanwhile brings it back. */
+    default CompletableFuture<Void> release(long groupId) {
+        return Futures.done();
+    }
 
     /** Retires the group's machine, if there is one, and deletes its state. A flush follows. */
     void destroy(long groupId);

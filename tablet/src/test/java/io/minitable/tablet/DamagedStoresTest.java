@@ -4,22 +4,22 @@ import static io.minitable.tablet.Requests.puts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import io.minitable.core.Key;
-import io.minitable.tablet.state.ReadableRows;
-import io.minitable.tablet.storage.StoreSnapshot;
-import io.minitable.tablet.storage.rocks.DamagedStores;
+import io.minitable.protocol.GroupSnapshotRequest;
 import io.minitable.tablet.VirtualServers.Server;
+import io.minitable.tablet.state.ReadableRows;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreOptions;
+import io.minitable.tablet.storage.StoreSnapshot;
+import io.minitable.tablet.storage.rocks.DamagedStores;
 import io.minitable.tablet.storage.rocks.RocksStore;
 import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import io.minitable.protocol.GroupSnapshotRequest;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -72,10 +72,13 @@ class DamagedStoresTest {
     }
 
     @Test
-    @KnownBug(value = "damaged copies fill each other's holes only if they end at the same write", failsWith = "a replica came back")
+    @KnownBug(
+            value = "damaged copies fill each other's holes only if they end at the same write",
+            failsWith = "a replica came back")
     void copiesThatEndAtDifferentWritesAreMended() throws IOException {
         Server leader = cluster.leader(0);
-        List<Server> order = Stream.concat(members.stream().filter(server -> !server.equals(leader)), Stream.of(leader)).toList();
+        List<Server> order = Stream.concat(members.stream().filter(server -> !server.equals(leader)), Stream.of(leader))
+                .toList();
         cluster.world.network().hold(packet -> packet.message() instanceof GroupSnapshotRequest);
         for (Server server : order) {
             cluster.write(puts(0, 1, server.node().getName()));
@@ -84,20 +87,23 @@ class DamagedStoresTest {
         }
         cluster.world.runFor(Duration.ofSeconds(60));
 
-        assertThat(members.stream().anyMatch(server -> server.holding(0) != null)).as("a replica came back").isTrue();
+        assertThat(members.stream().anyMatch(server -> server.holding(0) != null))
+                .as("a replica came back")
+                .isTrue();
     }
 
-@Test
-void allButOneBlockOfADamagedStoreCanBeSalvaged() throws IOException {
-damage(0);
-cluster.until(() -> Files.exists(folder.resolve("store0.corrupt")));
+    @Test
+    void allButOneBlockOfADamagedStoreCanBeSalvaged() throws IOException {
+        damage(0);
+        cluster.until(() -> Files.exists(folder.resolve("store0.corrupt")));
 
-List<Key> keys = new ArrayList<>();
-try (StoreSnapshot store = DamagedStores.open(folder.resolve("store0.corrupt"))) {
-assertThat(ReadableRows.scan(store, Requests.TABLE, row -> keys.add(row.key()))).isPositive();
-}
-assertThat(keys).doesNotHaveDuplicates().hasSizeBetween(ROWS - 600, ROWS - 1);
-}
+        List<Key> keys = new ArrayList<>();
+        try (StoreSnapshot store = DamagedStores.open(folder.resolve("store0.corrupt"))) {
+            assertThat(ReadableRows.scan(store, Requests.TABLE, row -> keys.add(row.key())))
+                    .isPositive();
+        }
+        assertThat(keys).doesNotHaveDuplicates().hasSizeBetween(ROWS - 600, ROWS - 1);
+    }
 
     private void damage(int position) throws IOException {
         Server server = members.get(position);
@@ -106,10 +112,13 @@ assertThat(keys).doesNotHaveDuplicates().hasSizeBetween(ROWS - 600, ROWS - 1);
         try (Stream<Path> all = Files.list(folder.resolve("store" + position))) {
             files = all.filter(file -> file.toString().endsWith(".sst")).toList();
         }
-        Path largest = files.stream().max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+        Path largest = files.stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
         byte[] bytes = Files.readAllBytes(largest);
         bytes[bytes.length * (position + 1) / 5] ^= 1;
         Files.write(largest, bytes, StandardOpenOption.WRITE);
-        assertThatThrownBy(() -> Stream.concat(files.stream(), files.stream()).forEach(_ -> server.store.scrub())).isInstanceOf(StoreException.class);
+        assertThatThrownBy(() -> Stream.concat(files.stream(), files.stream()).forEach(_ -> server.store.scrub()))
+                .isInstanceOf(StoreException.class);
     }
 }

@@ -92,7 +92,8 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    void controllersFromAnOldCopyReuseNoIdAndTheForgottenTableCanBeRecovered(@TempDir Path copies) throws Exception { try (TestCluster cluster = TestCluster.start(3, 1, Map.of("backup.locations", copies.toString()))) {
+    void controllersFromAnOldCopyReuseNoIdAndTheForgottenTableCanBeRecovered(@TempDir Path copies) throws Exception {
+        try (TestCluster cluster = TestCluster.start(3, 1, Map.of("backup.locations", copies.toString()))) {
             cluster.execute("CREATE TABLE docs (id integer PRIMARY KEY)", "INSERT INTO docs VALUES (1)");
             List<LocalNode> controllers = cluster.nodes(RoleName.CONTROLLER);
             controllers.forEach(cluster::pause);
@@ -122,11 +123,13 @@ class ForcedRecoveryTest {
             patiently()
                     .until(() -> cluster.value("SELECT count(*) FROM minitable.kept_data WHERE kind = 'set aside'")
                             .equals("1"));
-            try (Connection connection = cluster.connect(); Statement backup = connection.createStatement()) {
-backup.execute("CALL minitable.backup('%s')".formatted(copies.resolve("backup")));
-assertThat(Lists.newArrayList(backup.getWarnings())).anyMatch(notice -> notice.getMessage().contains("lacks the forgotten table \"notes\""));
-}
-cluster.execute("CALL minitable.recover_table(%s, 'notes')"
+            try (Connection connection = cluster.connect();
+                    Statement backup = connection.createStatement()) {
+                backup.execute("CALL minitable.backup('%s')".formatted(copies.resolve("backup")));
+                assertThat(Lists.newArrayList(backup.getWarnings()))
+                        .anyMatch(notice -> notice.getMessage().contains("lacks the forgotten table \"notes\""));
+            }
+            cluster.execute("CALL minitable.recover_table(%s, 'notes')"
                     .formatted(cluster.value("SELECT table_id FROM minitable.kept_data WHERE name = 'notes'")));
             assertThat(cluster.query(ROWS.formatted(""))).hasSize(2);
             patiently().until(() -> sample(cluster).size() == 2);

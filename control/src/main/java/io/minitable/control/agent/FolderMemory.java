@@ -30,7 +30,8 @@ final class FolderMemory implements NodeMemory {
     private static final String ASIDE = "aside";
     private static final String NOTE_SUFFIX = ".txt";
 
-private static final String DAMAGED_STORE_NOTE = "a damaged tablet store, from which tablets with no other replica are mended; delete it once every tablet is ready";
+    private static final String DAMAGED_STORE_NOTE =
+            "a damaged tablet store, from which tablets with no other replica are mended; delete it once every tablet is ready";
     private static final int MAX_LISTED = 100;
 
     private final Path folder;
@@ -93,9 +94,10 @@ private static final String DAMAGED_STORE_NOTE = "a damaged tablet store, from w
             addEntries(role.resolve(ASIDE), found);
             for (Path part : entries(role)) {
                 addEntries(part.resolve(ASIDE), found);
-if (found.size() < MAX_LISTED && String.valueOf(part.getFileName()).startsWith(DAMAGED_STORE)) {
-found.add(setAside(part.toString(), DAMAGED_STORE_NOTE));
-}
+                if (found.size() < MAX_LISTED
+                        && String.valueOf(part.getFileName()).startsWith(DAMAGED_STORE)) {
+                    found.add(setAside(part.toString(), DAMAGED_STORE_NOTE));
+                }
             }
         }
         return found;
@@ -106,12 +108,19 @@ found.add(setAside(part.toString(), DAMAGED_STORE_NOTE));
             String name = entry.toString();
             if (found.size() < MAX_LISTED && !name.endsWith(NOTE_SUFFIX) && !name.endsWith(DurableFiles.DRAFT_SUFFIX)) {
                 Path note = Path.of(name + NOTE_SUFFIX);
-found.add(setAside(name, Files.exists(note) ? Files.readString(note).strip() : ""));
-}}}
+                found.add(setAside(
+                        name, Files.exists(note) ? Files.readString(note).strip() : ""));
+            }
+        }
+    }
 
-private static KeptData setAside(String name, String detail) {
-return KeptData.newBuilder().setKind("set aside").setName(name).setDetail(detail).build();
-}
+    private static KeptData setAside(String name, String detail) {
+        return KeptData.newBuilder()
+                .setKind("set aside")
+                .setName(name)
+                .setDetail(detail)
+                .build();
+    }
 
     private static List<Path> entries(Path path) throws IOException {
         if (!Files.isDirectory(path) || !Files.isReadable(path)) {

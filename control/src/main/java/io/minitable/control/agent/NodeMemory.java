@@ -1,19 +1,21 @@
 package io.minitable.control.agent;
 
-import java.nio.file.Path;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.KeptData;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** What a node remembers of its cluster across restarts. Every call blocks. */
 public interface NodeMemory {
     long NO_CLUSTER = 0;
 
-/** How the name of a tablet store that was set aside begins. */
-String DAMAGED_STORE = "store.corrupt";
+    /** How the name of a tablet store that was set aside begins. */
+    String DAMAGED_STORE = "store.corrupt";
 
-static NodeMemory in(Path dataDir) { return new FolderMemory(dataDir); }
+    static NodeMemory in(Path dataDir) {
+        return new FolderMemory(dataDir);
+    }
 
     /** The cluster that the node's data belongs to, or {@link #NO_CLUSTER} for a new data folder. */
     long clusterId() throws IOException;

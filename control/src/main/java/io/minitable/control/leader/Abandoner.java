@@ -1,6 +1,5 @@
 package io.minitable.control.leader;
 
-import java.util.ArrayList;
 import io.minitable.control.state.TableTablets;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.NodeRef;
@@ -11,6 +10,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,25 +20,27 @@ import java.util.concurrent.CompletableFuture;
  * rollbacks lie between, so that it can work out which of its writes the table lacks.
  */
 record Abandoner(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands) {
-/** Has a forced tablet's survivor become this tablet, and any others that are to be made from it. */
-void succeed(TableTablets table, TabletEntry entry) {
-TabletDescriptor successor = entry.getTablet();
-NodeRef node = successor.getVoters(0);
-AbandonReplicaRequest.Builder request = request(table, entry.getPredecessorId()).setSuccessor(successor);
-if (!entry.hasPredecessorKeys()) {
-commands.send(node, TabletAdminMethods.ABANDON, request.build());
-return;
-}
-List<TabletEntry> spared = new ArrayList<>();
-for (TabletEntry other : table.overlapping(Messages.range(entry.getPredecessorKeys()))) {
-if (other.getPredecessorId() != entry.getPredecessorId() || !TableLifecycle.isMember(other.getTablet(), node.getId())) {
-spared.add(other);
-} else if (!other.equals(entry)) {
-request.addFurtherSuccessors(other.getTablet());
-}
-}
-send(node, table, spared, request.setHeldKeys(entry.getPredecessorKeys()));
-}
+    /** Has a forced tablet's survivor become this tablet, and any others that are to be made from it. */
+    void succeed(TableTablets table, TabletEntry entry) {
+        TabletDescriptor successor = entry.getTablet();
+        NodeRef node = successor.getVoters(0);
+        AbandonReplicaRequest.Builder request =
+                request(table, entry.getPredecessorId()).setSuccessor(successor);
+        if (!entry.hasPredecessorKeys()) {
+            commands.send(node, TabletAdminMethods.ABANDON, request.build());
+            return;
+        }
+        List<TabletEntry> spared = new ArrayList<>();
+        for (TabletEntry other : table.overlapping(Messages.range(entry.getPredecessorKeys()))) {
+            if (other.getPredecessorId() != entry.getPredecessorId()
+                    || !TableLifecycle.isMember(other.getTablet(), node.getId())) {
+                spared.add(other);
+            } else if (!other.equals(entry)) {
+                request.addFurtherSuccessors(other.getTablet());
+            }
+        }
+        send(node, table, spared, request.setHeldKeys(entry.getPredecessorKeys()));
+    }
 
     void setAside(NodeRef node, TableTablets table, long tabletId) {
         commands.inspect(node, tabletId)

@@ -113,9 +113,10 @@ final class ForcedRecovery {
 
     private CompletableFuture<ControlResult> force(long requestId, TabletEntry entry, boolean acceptEmpty) {
         long tabletId = entry.getTablet().getTabletId();
-TableTablets table = term.directory().table(entry.getTablet().getTableId()).orElseThrow();
-boolean hasLeader = tablets.leader(entry.getTablet()).isPresent();
-if (hasLeader && !(acceptEmpty && table.isFollowedByGap(entry.getTablet()))) {
+        TableTablets table =
+                term.directory().table(entry.getTablet().getTableId()).orElseThrow();
+        boolean hasLeader = tablets.leader(entry.getTablet()).isPresent();
+        if (hasLeader && !(acceptEmpty && table.isFollowedByGap(entry.getTablet()))) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "tablet " + tabletId + " has a leader, so there is nothing to force",
                     "Lost replicas of a tablet that still has its majority are replaced by themselves.");
@@ -135,9 +136,11 @@ if (hasLeader && !(acceptEmpty && table.isFollowedByGap(entry.getTablet()))) {
                                                         && replica.getVersion() >= other.getVersion())
                                                 .isEmpty()
                                         && !table.hasAbandoned(replica.getTabletId())))
-                .thenCompose(found -> hasLeader ? fillGap(table, entry.getTablet(), found) : plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
+                .thenCompose(found -> hasLeader
+                        ? fillGap(table, entry.getTablet(), found)
+                        : plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
-requireNoGatewayBeyondReach(entry, command);
+                    requireNoGatewayBeyondReach(entry, command);
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
                             .propose(ControlCommand.newBuilder()
@@ -159,9 +162,10 @@ requireNoGatewayBeyondReach(entry, command);
         List<TabletCommands.Found> bestFirst = survivors.bestFirst();
         Set<Long> seenIds = new HashSet<>();
         List<TabletCommands.Found> absorbed = bestFirst.stream()
-                .filter(each ->
-                        term.directory().tablet(each.tablet().getTabletId()).isEmpty()
-                                && TableTablets.hasAbsorbed(/* tablet= */ heir(table, each), /* other= */ each.tablet()))
+                .filter(each -> term.directory()
+                                .tablet(each.tablet().getTabletId())
+                                .isEmpty()
+                        && TableTablets.hasAbsorbed(/* tablet= */ heir(table, each), /* other= */ each.tablet()))
                 .filter(each -> !isOwn.test(each.tablet().getTabletId())
                         && seenIds.add(each.tablet().getTabletId()))
                 .toList();
@@ -175,30 +179,53 @@ requireNoGatewayBeyondReach(entry, command);
                 .map(survivor -> CompletableFuture.completedFuture(
                         fromSurvivor(tablet, survivor, survivors.completeUntil(survivor))))
                 .orElseGet(() -> fromNothing(table, tablet, found, acceptEmpty))
-                .thenApply(command -> spare(table, tablet, command.addAllAbsorbed(absorbed.stream().map(each -> survivor(each, survivors.completeUntil(each))).toList())));
-}
+                .thenApply(command -> spare(
+                        table,
+                        tablet,
+                        command.addAllAbsorbed(absorbed.stream()
+                                .map(each -> survivor(each, survivors.completeUntil(each)))
+                                .toList())));
+    }
 
-/** A child that has a replica of its own has all that a survivor from before its split has of its keys, and more. */
-private ControlCommand.ForceTablet.Builder spare(TableTablets table, TabletDescriptor forced, ControlCommand.ForceTablet.Builder command) {
-if (!command.hasSurvivor()) { return command; }
-List<Long> sparedIds = Stream.concat(Stream.of(command.getSurvivor()), command.getAbsorbedList().stream())
-.map(ControlCommand.Survivor::getTablet)
-.flatMap(held -> table.overlapping(Messages.range(held.getKeys())).stream().filter(other -> !TableTablets.hasAbsorbed(held, other.getTablet())))
-.filter(other -> tablets.isHeld(other.getTablet().getTabletId()) || (other.getPredecessorId() != command.getSurvivor().getTablet().getTabletId() && tablets.isHeld(other.getPredecessorId())))
-.map(other -> other.getTablet().getTabletId())
-.filter(id -> id != forced.getTabletId())
-.distinct().toList();
-return sparedIds.isEmpty() ? command : command.addAllSparedTabletIds(sparedIds).setNotice(command.getNotice() + "; these tablets have later replicas of their own, and keep their keys: " + sparedIds);
-}
+    /** A child that has a replica of its own has all that a survivor from before its split has of its keys, and more. */
+    private ControlCommand.ForceTablet.Builder spare(
+            TableTablets table, TabletDescriptor forced, ControlCommand.ForceTablet.Builder command) {
+        if (!command.hasSurvivor()) {
+            return command;
+        }
+        List<Long> sparedIds = Stream.concat(Stream.of(command.getSurvivor()), command.getAbsorbedList().stream())
+                .map(ControlCommand.Survivor::getTablet)
+                .flatMap(held -> table.overlapping(Messages.range(held.getKeys())).stream()
+                        .filter(other -> !TableTablets.hasAbsorbed(held, other.getTablet())))
+                .filter(other -> tablets.isHeld(other.getTablet().getTabletId())
+                        || (other.getPredecessorId()
+                                        != command.getSurvivor().getTablet().getTabletId()
+                                && tablets.isHeld(other.getPredecessorId())))
+                .map(other -> other.getTablet().getTabletId())
+                .filter(id -> id != forced.getTabletId())
+                .distinct()
+                .toList();
+        return sparedIds.isEmpty()
+                ? command
+                : command.addAllSparedTabletIds(sparedIds)
+                        .setNotice(command.getNotice()
+                                + "; these tablets have later replicas of their own, and keep their keys: "
+                                + sparedIds);
+    }
 
-/** The keys after a tablet may be in a child that the controllers never heard of. One that has a replica is listed by now, or soon. */
-private CompletableFuture<ControlCommand.ForceTablet.Builder> fillGap(TableTablets table, TabletDescriptor tablet, List<TabletCommands.Found> found) {
-Key start = Key.from(tablet.getKeys().getEnd());
-if (tablets.isBehind(tablet) || found.stream().anyMatch(each -> table.isInGap(each.tablet()))) {
-throw SqlState.NOT_IN_PREREQUISITE_STATE.error("a server has a replica of the keys after tablet " + tablet.getTabletId(), "Wait until minitable.tablets lists it.");
-}
-return emptyTablet("no replica of the keys from (" + start + ") to the next tablet is left; their rows are lost, and an empty tablet takes them").thenApply(command -> command.setFillsGap(true));
-}
+    /** The keys after a tablet may be in a child that the controllers never heard of. One that has a replica is listed by now, or soon. */
+    private CompletableFuture<ControlCommand.ForceTablet.Builder> fillGap(
+            TableTablets table, TabletDescriptor tablet, List<TabletCommands.Found> found) {
+        Key start = Key.from(tablet.getKeys().getEnd());
+        if (tablets.isBehind(tablet) || found.stream().anyMatch(each -> table.isInGap(each.tablet()))) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "a server has a replica of the keys after tablet " + tablet.getTabletId(),
+                    "Wait until minitable.tablets lists it.");
+        }
+        return emptyTablet("no replica of the keys from (" + start
+                        + ") to the next tablet is left; their rows are lost, and an empty tablet takes them")
+                .thenApply(command -> command.setFillsGap(true));
+    }
 
     /**
      * Writes need no controllers, so a majority that is only cut off goes on serving a gateway on its side, which cannot tell that
@@ -209,7 +236,8 @@ return emptyTablet("no replica of the keys from (" + start + ") to the next tabl
                 term.directory().table(entry.getTablet().getTableId()).orElseThrow();
         List<TabletEntry> givenUp = new ArrayList<>(List.of(entry));
         if (command.hasSurvivor()) {
-            table.coveredBy(command.getSurvivor().getTablet()).stream().filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
+            table.coveredBy(command.getSurvivor().getTablet()).stream()
+                    .filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
                     .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
         }
         List<String> gateways = nodes.servers(NodeRole.GATEWAY).stream()
@@ -306,13 +334,18 @@ return emptyTablet("no replica of the keys from (" + start + ") to the next tabl
                                     String.join(", ", TabletChanges.names(tablet.getVotersList()))),
                     "Bring one of them back. To give its keys to an empty tablet instead, pass accept_empty => true.");
         }
-return emptyTablet("no replica of tablet " + tablet.getTabletId() + " is left; all its rows are lost, and an empty tablet takes its keys");
-}
+        return emptyTablet("no replica of tablet " + tablet.getTabletId()
+                + " is left; all its rows are lost, and an empty tablet takes its keys");
+    }
 
-private CompletableFuture<ControlCommand.ForceTablet.Builder> emptyTablet(String notice) {
-catalog.requireEnoughServers();
-return placement.placeNew(1).thenApply(placed -> ControlCommand.ForceTablet.newBuilder().setEmptyOn(ControlCommand.NodeSet.newBuilder().addAllNodes(placed.getFirst())).setNotice(notice));
-}
+    private CompletableFuture<ControlCommand.ForceTablet.Builder> emptyTablet(String notice) {
+        catalog.requireEnoughServers();
+        return placement
+                .placeNew(1)
+                .thenApply(placed -> ControlCommand.ForceTablet.newBuilder()
+                        .setEmptyOn(ControlCommand.NodeSet.newBuilder().addAllNodes(placed.getFirst()))
+                        .setNotice(notice));
+    }
 
     private Operation progress(Attempt attempt) {
         return () -> term.state()

@@ -108,8 +108,9 @@ final class Listings {
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
                 .setState(state(table, entry))
-                .setDetail(Stream.concat(troubles(table, tablet).stream(), remedy(table, entry, lastWithSurvivor).stream())
-                        .collect(Collectors.joining("; ")))
+                .setDetail(
+                        Stream.concat(troubles(table, tablet).stream(), remedy(table, entry, lastWithSurvivor).stream())
+                                .collect(Collectors.joining("; ")))
                 .build();
     }
 
@@ -142,16 +143,17 @@ final class Listings {
         if (tablets.isBehind(tablet) && !tablets.hasGoneBack(tablet)) {
             troubles.add("its leader has not reported its last split or move");
         }
-if (tablets.leader(tablet).isEmpty() && !hasSurvivor(tablet) && hasDamagedStore(tablet)) {
-troubles.add("it is being mended from the damaged stores in minitable.kept_data, so force it only if its servers log that it cannot be");
-}
+        if (tablets.leader(tablet).isEmpty() && !hasSurvivor(tablet) && hasDamagedStore(tablet)) {
+            troubles.add(
+                    "it is being mended from the damaged stores in minitable.kept_data, so force it only if its servers log that it cannot be");
+        }
         if (tablet.getFrozen()) {
             troubles.add("its keys wait for the tablet before it to absorb them");
         }
         if (table.isFollowedByGap(tablet) && tablets.leader(tablet).isPresent()) {
-            troubles.add(
-                    "the keys from (" + Key.from(tablet.getKeys().getEnd())
-                            + ") on are in a tablet that no leader has reported; if this lasts, start the servers that are down or, if that data is lost for good, give those keys to an empty tablet: " + forceCall(tablet, true));
+            troubles.add("the keys from (" + Key.from(tablet.getKeys().getEnd())
+                    + ") on are in a tablet that no leader has reported; if this lasts, start the servers that are down or, if that data is lost for good, give those keys to an empty tablet: "
+                    + forceCall(tablet, true));
         }
         return troubles;
     }
@@ -168,10 +170,17 @@ troubles.add("it is being mended from the damaged stores in minitable.kept_data,
         if (isNew || tablets.leader(tablet).isPresent()) {
             return Optional.empty();
         }
-// A force of old copies also gives up the children that they know nothing of.
-Stream<TabletDescriptor> children = tablets.isBehind(tablet) ? table.coveredBy(tablets.status(tablet.getTabletId()).report().getTablet()).stream().filter(child -> !tablets.isHeld(child.getTabletId())) : Stream.empty();
-List<NodeRef> down = Stream.concat(Stream.of(tablet), children).flatMap(each -> each.getVotersList().stream()).filter(voter -> !nodes.isUp(voter.getId())).distinct().toList();
-boolean hasSurvivor = hasSurvivor(tablet) || tablets.isHeld(entry.getPredecessorId());
+        // A force of old copies also gives up the children that they know nothing of.
+        Stream<TabletDescriptor> children = tablets.isBehind(tablet)
+                ? table.coveredBy(tablets.status(tablet.getTabletId()).report().getTablet()).stream()
+                        .filter(child -> !tablets.isHeld(child.getTabletId()))
+                : Stream.empty();
+        List<NodeRef> down = Stream.concat(Stream.of(tablet), children)
+                .flatMap(each -> each.getVotersList().stream())
+                .filter(voter -> !nodes.isUp(voter.getId()))
+                .distinct()
+                .toList();
+        boolean hasSurvivor = hasSurvivor(tablet) || tablets.isHeld(entry.getPredecessorId());
         boolean otherFirst = !hasSurvivor && hasOnlyOldSurvivors(lastWithSurvivor);
         return Optional.of("%s, %s%s"
                 .formatted(
@@ -185,9 +194,11 @@ boolean hasSurvivor = hasSurvivor(tablet) || tablets.isHeld(entry.getPredecessor
                         otherFirst ? forceCall(lastWithSurvivor, false) : forceCall(tablet, !hasSurvivor)));
     }
 
-private boolean hasDamagedStore(TabletDescriptor tablet) {
-return nodes.setAside().stream().filter(kept -> kept.getName().contains(NodeMemory.DAMAGED_STORE)).anyMatch(kept -> TabletChanges.names(tablet.getVotersList()).containsAll(kept.getNodesList()));
-}
+    private boolean hasDamagedStore(TabletDescriptor tablet) {
+        return nodes.setAside().stream()
+                .filter(kept -> kept.getName().contains(NodeMemory.DAMAGED_STORE))
+                .anyMatch(kept -> TabletChanges.names(tablet.getVotersList()).containsAll(kept.getNodesList()));
+    }
 
     static String forceCall(TabletDescriptor tablet, boolean acceptEmpty) {
         return "CALL minitable.force_tablet(%d, accept_data_loss => true%s)"
@@ -195,7 +206,9 @@ return nodes.setAside().stream().filter(kept -> kept.getName().contains(NodeMemo
     }
 
     private boolean hasSurvivor(TabletDescriptor tablet) {
-        return tablets.isBehind(tablet) || survivors(tablet).findAny().isPresent() || tablets.isHeld(tablet.getTabletId());
+        return tablets.isBehind(tablet)
+                || survivors(tablet).findAny().isPresent()
+                || tablets.isHeld(tablet.getTabletId());
     }
 
     private boolean hasOnlyOldSurvivors(TabletDescriptor tablet) {

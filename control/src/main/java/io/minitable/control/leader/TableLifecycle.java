@@ -152,7 +152,7 @@ final class TableLifecycle {
                                     .build());
                 } else if (table.isPresent() && isUnlisted(table.get(), replica.getTabletId())) {
                     listIfInGap(node, table.get(), replica);
-deleteIfAbsorbed(node, replica);
+                    deleteIfAbsorbed(node, replica);
                 } else if (table.isEmpty() || !table.get().hasAbandoned(replica.getTabletId())) {
                     deletion(node.getId(), replica).ifPresent(request -> delete(node, request));
                 } else if (!table.get().awaitsSuccessorOf(replica.getTabletId())) {
@@ -166,12 +166,15 @@ deleteIfAbsorbed(node, replica);
         return term.directory().tablet(tabletId).isEmpty() && !table.hasAbandoned(tabletId);
     }
 
-/** A child that has no leader to report it has to be listed all the same, or it could not be forced. */
-private void listIfInGap(NodeRef node, TableTablets table, TabletReplicaReport replica) {
-if (replica.getCondition() != ReplicaCondition.REPLICA_HEALTHY) {
-commands.inspect(node, replica.getTabletId()).thenAccept(answer -> answer.map(InspectReplicaResponse::getTablet).filter(table::isInGap).ifPresent(tablets::learn));
-}
-}
+    /** A child that has no leader to report it has to be listed all the same, or it could not be forced. */
+    private void listIfInGap(NodeRef node, TableTablets table, TabletReplicaReport replica) {
+        if (replica.getCondition() != ReplicaCondition.REPLICA_HEALTHY) {
+            commands.inspect(node, replica.getTabletId())
+                    .thenAccept(answer -> answer.map(InspectReplicaResponse::getTablet)
+                            .filter(table::isInGap)
+                            .ifPresent(tablets::learn));
+        }
+    }
 
     /** A tablet that the directory lacks may also be a split's child that has not been reported yet. */
     private void deleteIfAbsorbed(NodeRef node, TabletReplicaReport replica) {

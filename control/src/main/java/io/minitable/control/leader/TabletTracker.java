@@ -168,10 +168,14 @@ final class TabletTracker {
                 .map(inventory -> inventory.replicas().get(tabletId));
     }
 
-/** Whether a server that is up has its rows, as a member or not. */
-boolean isHeld(long tabletId) {
-return inventories.keySet().stream().anyMatch(nodeId -> nodes.isUp(nodeId) && replica(nodeId, tabletId).filter(replica -> replica.getTableId() != 0).isPresent());
-}
+    /** Whether a server that is up has its rows, as a member or not. */
+    boolean isHeld(long tabletId) {
+        return inventories.keySet().stream()
+                .anyMatch(nodeId -> nodes.isUp(nodeId)
+                        && replica(nodeId, tabletId)
+                                .filter(replica -> replica.getTableId() != 0)
+                                .isPresent());
+    }
 
     /** Whether its leader knows nothing of a split or a move that the directory has recorded. Only a force mends that. */
     boolean hasGoneBack(TabletDescriptor tablet) {

@@ -29,8 +29,8 @@ final class Forces {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + command.getTabletId() + " has started");
         }
         if (command.getFillsGap()) {
-entry = listGapAfter(entry.getTablet());
-}
+            entry = listGapAfter(entry.getTablet());
+        }
         TabletDescriptor lost = entry.getTablet();
         Optional<TableDescriptor> rebuilt = withNewBands(lost.getTableId());
         long holderId = command.hasReclaimed() ? lost.getTabletId() : store.nextId();
@@ -59,13 +59,13 @@ entry = listGapAfter(entry.getTablet());
         TableTablets table = directory.table(lost.getTablet().getTableId()).orElseThrow();
         List<TabletDescriptor> successors = new ArrayList<>();
         List<TabletDescriptor> givenUp = new ArrayList<>();
-for (TabletDescriptor part : table.partsBetween(held, command.getSparedTabletIdsList())) {
-givenUp.add(table.tabletAt(TableTablets.startOf(part)).getTablet());
-givenUp.addAll(table.coveredBy(part));
-boolean isForced = Messages.range(part.getKeys()).contains(TableTablets.startOf(lost.getTablet()));
-succeed(table, command.getSurvivor(), part, isForced ? holderId : store.nextId());
-successors.add(part);
-}
+        for (TabletDescriptor part : table.partsBetween(held, command.getSparedTabletIdsList())) {
+            givenUp.add(table.tabletAt(TableTablets.startOf(part)).getTablet());
+            givenUp.addAll(table.coveredBy(part));
+            boolean isForced = Messages.range(part.getKeys()).contains(TableTablets.startOf(lost.getTablet()));
+            succeed(table, command.getSurvivor(), part, isForced ? holderId : store.nextId());
+            successors.add(part);
+        }
         // Each successor may give up more children.
         for (int i = 0; i < givenUp.size(); i++) {
             TabletDescriptor owner = givenUp.get(i);
@@ -77,12 +77,13 @@ successors.add(part);
                         && successors.stream()
                                 .noneMatch(
                                         other -> Messages.range(other.getKeys()).overlaps(keys))) {
-directory.addLost(owner, keys.start(), store.nextId());
-for (TabletDescriptor part : table.partsBetween(absorbed.getTablet(), command.getSparedTabletIdsList())) {
-givenUp.addAll(table.coveredBy(part));
-succeed(table, absorbed, part, store.nextId());
-successors.add(part);
-}
+                    directory.addLost(owner, keys.start(), store.nextId());
+                    for (TabletDescriptor part :
+                            table.partsBetween(absorbed.getTablet(), command.getSparedTabletIdsList())) {
+                        givenUp.addAll(table.coveredBy(part));
+                        succeed(table, absorbed, part, store.nextId());
+                        successors.add(part);
+                    }
                 }
             }
         }
@@ -95,19 +96,24 @@ successors.add(part);
                         .ifPresent(owner -> directory.addLost(owner, start, store.nextId())));
     }
 
-private void succeed(TableTablets table, ControlCommand.Survivor survivor, TabletDescriptor part, long newId) {
-directory.succeed(table.tabletAt(TableTablets.startOf(part)), survivor.toBuilder().setTablet(part).build(), newId);
-if (!part.equals(survivor.getTablet())) {
-directory.put(directory.requireTablet(newId).toBuilder().setPredecessorKeys(survivor.getTablet().getKeys()));
-}
-}
+    private void succeed(TableTablets table, ControlCommand.Survivor survivor, TabletDescriptor part, long newId) {
+        directory.succeed(
+                table.tabletAt(TableTablets.startOf(part)),
+                survivor.toBuilder().setTablet(part).build(),
+                newId);
+        if (!part.equals(survivor.getTablet())) {
+            directory.put(directory.requireTablet(newId).toBuilder()
+                    .setPredecessorKeys(survivor.getTablet().getKeys()));
+        }
+    }
 
-private TabletEntry listGapAfter(TabletDescriptor tablet) {
-if (!directory.table(tablet.getTableId()).orElseThrow().isFollowedByGap(tablet)) {
-throw SqlState.NOT_IN_PREREQUISITE_STATE.error("the keys after tablet " + tablet.getTabletId() + " have a tablet again");
-}
-return directory.addLost(tablet, Key.from(tablet.getKeys().getEnd()), store.nextId());
-}
+    private TabletEntry listGapAfter(TabletDescriptor tablet) {
+        if (!directory.table(tablet.getTableId()).orElseThrow().isFollowedByGap(tablet)) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "the keys after tablet " + tablet.getTabletId() + " have a tablet again");
+        }
+        return directory.addLost(tablet, Key.from(tablet.getKeys().getEnd()), store.nextId());
+    }
 
     /** Gives up tablets that a forgotten history made, or gave up. */
     void abandon(long tableId, List<Long> tabletIds) {

@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import java.util.ArrayList;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.KeySpan;
@@ -8,6 +7,7 @@ import io.minitable.protocol.TablePlacement;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -87,11 +87,12 @@ public final class TableTablets {
         return !Messages.range(tablet.getKeys()).encloses(Messages.range(rangeOf(tablet)));
     }
 
-/** Whether a replica's first key is in no listed tablet, and it is not one that the tablet before that key has absorbed. */
-public boolean isInGap(TabletDescriptor held) {
-TabletDescriptor before = tabletAt(startOf(held)).getTablet();
-return !Messages.range(before.getKeys()).contains(startOf(held)) && held.getVersion() >= before.getGrownVersion();
-}
+    /** Whether a replica's first key is in no listed tablet, and it is not one that the tablet before that key has absorbed. */
+    public boolean isInGap(TabletDescriptor held) {
+        TabletDescriptor before = tabletAt(startOf(held)).getTablet();
+        return !Messages.range(before.getKeys()).contains(startOf(held))
+                && held.getVersion() >= before.getGrownVersion();
+    }
 
     /** Whether a tablet has yet to be made from a replica of this abandoned one. */
     public boolean awaitsSuccessorOf(long tabletId) {
@@ -148,24 +149,26 @@ return !Messages.range(before.getKeys()).contains(startOf(held)) && held.getVers
                 .toList();
     }
 
-/** A replica's descriptor, narrowed to each stretch of its keys that begins with a tablet, and has none of those that are spared. */
-public List<TabletDescriptor> partsBetween(TabletDescriptor held, List<Long> sparedIds) {
-List<TabletDescriptor> covered = new ArrayList<>(coveredBy(held));
-Optional.ofNullable(byStart.get(startOf(held))).ifPresent(first -> covered.addFirst(first.getTablet()));
-List<TabletDescriptor.Builder> parts = new ArrayList<>();
-boolean isOpen = false;
-for (TabletDescriptor tablet : covered) {
-boolean isSpared = sparedIds.contains(tablet.getTabletId());
-if (isSpared && isOpen) {
-parts.getLast().getKeysBuilder().setEnd(tablet.getKeys().getStart());
-} else if (!isSpared && !isOpen) {
-parts.add(held.toBuilder());
-if (!startOf(tablet).equals(startOf(held))) { parts.getLast().getKeysBuilder().setStart(tablet.getKeys().getStart()); }
-}
-isOpen = !isSpared;
-}
-return parts.stream().map(TabletDescriptor.Builder::build).toList();
-}
+    /** A replica's descriptor, narrowed to each stretch of its keys that begins with a tablet, and has none of those that are spared. */
+    public List<TabletDescriptor> partsBetween(TabletDescriptor held, List<Long> sparedIds) {
+        List<TabletDescriptor> covered = new ArrayList<>(coveredBy(held));
+        Optional.ofNullable(byStart.get(startOf(held))).ifPresent(first -> covered.addFirst(first.getTablet()));
+        List<TabletDescriptor.Builder> parts = new ArrayList<>();
+        boolean isOpen = false;
+        for (TabletDescriptor tablet : covered) {
+            boolean isSpared = sparedIds.contains(tablet.getTabletId());
+            if (isSpared && isOpen) {
+                parts.getLast().getKeysBuilder().setEnd(tablet.getKeys().getStart());
+            } else if (!isSpared && !isOpen) {
+                parts.add(held.toBuilder());
+                if (!startOf(tablet).equals(startOf(held))) {
+                    parts.getLast().getKeysBuilder().setStart(tablet.getKeys().getStart());
+                }
+            }
+            isOpen = !isSpared;
+        }
+        return parts.stream().map(TabletDescriptor.Builder::build).toList();
+    }
 
     /** From the tablet's start to the next one's. */
     public KeySpan rangeOf(TabletDescriptor tablet) {

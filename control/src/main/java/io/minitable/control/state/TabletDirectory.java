@@ -120,8 +120,11 @@ public final class TabletDirectory {
                 TabletEntry before = byId.getOrDefault(reported.getTabletId(), TabletEntry.getDefaultInstance());
                 dropAbandonedWithin(reported);
                 dropAbsorbedBy(reported);
-                TabletEntry.Builder after =
-                        before.toBuilder().setTablet(reported).setStarted(true).clearPredecessorId().clearPredecessorKeys();
+                TabletEntry.Builder after = before.toBuilder()
+                        .setTablet(reported)
+                        .setStarted(true)
+                        .clearPredecessorId()
+                        .clearPredecessorKeys();
                 // A plan from before a merge would revive the id of the tablet that was absorbed.
                 put(
                         reported.getGrownVersion() == before.getTablet().getGrownVersion()

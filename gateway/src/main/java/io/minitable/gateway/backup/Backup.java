@@ -67,7 +67,12 @@ final class Backup {
             throw failure;
         }
         finish(manifest);
-cluster.catalog().state().getKeptTablesList().forEach(kept -> job.notice("the backup lacks the forgotten table \"%s\", which minitable.kept_data lists; recover it, and back up again".formatted(kept.getTable().getName())));
+        cluster.catalog()
+                .state()
+                .getKeptTablesList()
+                .forEach(kept -> job.notice(
+                        "the backup lacks the forgotten table \"%s\", which minitable.kept_data lists; recover it, and back up again"
+                                .formatted(kept.getTable().getName())));
         return job.summary(manifest.getTablesCount());
     }
 

@@ -3,24 +3,24 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.testing.KnownBug;
-import java.util.stream.Stream;
-import io.minitable.protocol.Mutation;
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
-import io.minitable.client.MinitableClient;
-import io.minitable.client.ClientOptions;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.protocol.HistoryReport;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.rpc.Messages;
+import io.minitable.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,22 +122,26 @@ class ForceLossesTest {
         assertThat(force()).endsWith("have not been told: g2");
     }
 
-@Test
-@KnownBug(value = "old replicas serve a Java client that is cut off with them", failsWith = "the write was acknowledged")
-void aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce() {
-SimulatedNode far = scene.cluster.add("far", NodeRole.SAMPLE);
-scene.runSeconds(3);
-Table table = MinitableClient.on(far.process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS).table(scene.table());
-Write write = new Write(Mutation.Kind.PUT, Key.of(KEY), Workload.SCHEMA.valueOf(List.of(KEY, 1L)), 0);
-scene.world.await(table.write(write));
-List<SimulatedNode> side = List.of(far, majority.getFirst(), majority.getLast());
-Stream.concat(scene.cluster.nodes().stream(), Stream.of(scene.cluster.operator())).filter(node -> !side.contains(node))
-.forEach(node -> side.forEach(other -> scene.network.cut(node.name(), other.name())));
-force();
+    @Test
+    @KnownBug(
+            value = "old replicas serve a Java client that is cut off with them",
+            failsWith = "the write was acknowledged")
+    void aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce() {
+        SimulatedNode far = scene.cluster.add("far", NodeRole.SAMPLE);
+        scene.runSeconds(3);
+        Table table = MinitableClient.on(far.process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .table(scene.table());
+        Write write = new Write(Mutation.Kind.PUT, Key.of(KEY), Workload.SCHEMA.valueOf(List.of(KEY, 1L)), 0);
+        scene.world.await(table.write(write));
+        List<SimulatedNode> side = List.of(far, majority.getFirst(), majority.getLast());
+        Stream.concat(scene.cluster.nodes().stream(), Stream.of(scene.cluster.operator()))
+                .filter(node -> !side.contains(node))
+                .forEach(node -> side.forEach(other -> scene.network.cut(node.name(), other.name())));
+        force();
 
-boolean acknowledged = scene.world.await(table.write(write).handle((_, failure) -> failure == null));
-assertThat(acknowledged).as("the write was acknowledged").isFalse();
-}
+        boolean acknowledged = scene.world.await(table.write(write).handle((_, failure) -> failure == null));
+        assertThat(acknowledged).as("the write was acknowledged").isFalse();
+    }
 
     @Test
     void aRollbackAfterACleanStopIsSeen() {
@@ -166,7 +170,7 @@ assertThat(acknowledged).as("the write was acknowledged").isFalse();
 
     @ParameterizedTest
     @ValueSource(strings = {"runs on", "stops", "crashes"})
-void theLastCopyIsKeptThoughTheControllersWordIsLate(String server) {
+    void theLastCopyIsKeptThoughTheControllersWordIsLate(String server) {
         backUp(scene.cluster.nodes().stream()
                 .filter(node -> node.role() != NodeRole.GATEWAY)
                 .toList());
@@ -183,14 +187,14 @@ void theLastCopyIsKeptThoughTheControllersWordIsLate(String server) {
         scene.runUntil(() -> third.tabletServer().tablets().find(tableId(), Key.of(KEY)) != null);
         scene.runUntil(() -> third.tabletServer().tablets().find(tableId(), Key.of(KEY)) == null);
         scene.runSeconds(1);
-switch (server) {
-case "stops" -> third.stop();
-case "crashes" -> third.crash();
-default -> scene.runSeconds(45);
-}
-scene.runSeconds(10);
-third.revive();
-scene.stopHolding();
+        switch (server) {
+            case "stops" -> third.stop();
+            case "crashes" -> third.crash();
+            default -> scene.runSeconds(45);
+        }
+        scene.runSeconds(10);
+        third.revive();
+        scene.stopHolding();
         scene.runSeconds(30);
 
         assertThat(awaitNote(third)).startsWith(Workload.KEYS + " rows");

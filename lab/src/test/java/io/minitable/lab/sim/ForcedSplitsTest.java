@@ -18,7 +18,8 @@ class ForcedSplitsTest {
 
     private final SampleScene scene = new SampleScene(1, Map.of("controller.repair_after", "10min"), "100%");
     private final List<SimulatedNode> members = scene.replicas(KEY);
-    private final List<SimulatedNode> others = List.of(scene.outsider(KEY), scene.cluster.add("t5", NodeRole.TABLET), scene.cluster.add("t6", NodeRole.TABLET));
+    private final List<SimulatedNode> others = List.of(
+            scene.outsider(KEY), scene.cluster.add("t5", NodeRole.TABLET), scene.cluster.add("t6", NodeRole.TABLET));
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -55,7 +56,13 @@ class ForcedSplitsTest {
         scene.force(LATER_KEY, false);
 
         scene.cluster.await("whole tablets", () -> Simulation.isWhole(scene.cluster));
-        assertThat(scene.leader(LATER_KEY).tabletServer().tablets().find(scene.table().id(), Key.of(LATER_KEY)).view().get(Key.of(LATER_KEY))).isNotNull();
+        assertThat(scene.leader(LATER_KEY)
+                        .tabletServer()
+                        .tablets()
+                        .find(scene.table().id(), Key.of(LATER_KEY))
+                        .view()
+                        .get(Key.of(LATER_KEY)))
+                .isNotNull();
     }
 
     @Test
@@ -74,7 +81,8 @@ class ForcedSplitsTest {
     private void forgetAChildAndLose(List<SimulatedNode> lost) {
         scene.runSeconds(2);
         List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
-        List<SimulatedNode.Backup> backups = controllers.stream().map(SimulatedNode::backUp).toList();
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
         scene.split(LATER_KEY);
         for (int position = 0; position < members.size(); position++) {
             move(LATER_KEY, position);
@@ -93,7 +101,12 @@ class ForcedSplitsTest {
 
     private void move(long key, int position) {
         scene.runSeconds(2);
-        scene.world.await(scene.cluster.control().moveTablet(scene.tablet(key).getRoute().getTabletId(), members.get(position).name(), others.get(position).name()));
+        scene.world.await(scene.cluster
+                .control()
+                .moveTablet(
+                        scene.tablet(key).getRoute().getTabletId(),
+                        members.get(position).name(),
+                        others.get(position).name()));
     }
 
     private void assertNothingIsLost() {

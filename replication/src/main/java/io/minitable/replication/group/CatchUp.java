@@ -60,10 +60,10 @@ final class CatchUp<R> {
     private long nextInquiryTick;
     private long ledTick;
 
-/** When the replica last had a machine, or was getting one. */
-private long hopeTick;
+    /** When the replica last had a machine, or was getting one. */
+    private long hopeTick;
 
-private long mendingPauseTicks = MENDING_TICKS;
+    private long mendingPauseTicks = MENDING_TICKS;
 
     /** When another node last showed that it has the group. */
     private long signOfLifeTick;
@@ -77,7 +77,7 @@ private long mendingPauseTicks = MENDING_TICKS;
 
         this.ledTick = ticker.now();
         this.signOfLifeTick = ledTick;
-this.hopeTick = ledTick;
+        this.hopeTick = ledTick;
         // A blank replica is often a split's child that is about to be made here.
         this.nextInquiryTick = log.isBlank() ? ticker.now() + 2 : 0;
     }
@@ -195,26 +195,38 @@ this.hopeTick = ledTick;
             complain();
         }
         step();
-mendIfStranded();
+        mendIfStranded();
     }
 
-/** Every member may have lost its state, each to damage in another place. A try can be long, so each pause is twice the last. */
-private void mendIfStranded() {
-if (replica.applier().machine() != null || isTransferring() || log.isBlank() || log.damage().exists()) {
-hopeTick = ticker.now();
-} else if (replica.isOpen() && ticker.since(hopeTick) > mendingPauseTicks && fresh().noneMatch(peer -> peer.snapshotIndex() >= log.baseIndex()) && host.beginSnapshot()) {
-hopeTick = ticker.now();
-transfer = host.store.mend(log.groupId(), log.baseIndex(), log.lastIndex(), Members.all(log.committedMembers())).thenAccept(machine -> {
-host.endSnapshot();
-mendingPauseTicks = machine.isPresent() ? MENDING_TICKS : Math.min(2 * mendingPauseTicks, MAX_MENDING_TICKS);
-if (machine.isPresent() && replica.isOpen() && replica.applier().machine() == null) {
-replica.restore(machine.get());
-replica.onProgress();
-}
-});
-host.haltOnFailure(transfer, "mending a replica");
-}
-}
+    /** Every member may have lost its state, each to damage in another place. A try can be long, so each pause is twice the last. */
+    private void mendIfStranded() {
+        if (replica.applier().machine() != null
+                || isTransferring()
+                || log.isBlank()
+                || log.damage().exists()) {
+            hopeTick = ticker.now();
+        } else if (replica.isOpen()
+                && ticker.since(hopeTick) > mendingPauseTicks
+                && fresh().noneMatch(peer -> peer.snapshotIndex() >= log.baseIndex())
+                && host.beginSnapshot()) {
+            hopeTick = ticker.now();
+            transfer = host.store
+                    .mend(log.groupId(), log.baseIndex(), log.lastIndex(), Members.all(log.committedMembers()))
+                    .thenAccept(machine -> {
+                        host.endSnapshot();
+                        mendingPauseTicks = machine.isPresent()
+                                ? MENDING_TICKS
+                                : Math.min(2 * mendingPauseTicks, MAX_MENDING_TICKS);
+                        if (machine.isPresent()
+                                && replica.isOpen()
+                                && replica.applier().machine() == null) {
+                            replica.restore(machine.get());
+                            replica.onProgress();
+                        }
+                    });
+            host.haltOnFailure(transfer, "mending a replica");
+        }
+    }
 
     private void complain() {
         if (log.damage().exists()) {

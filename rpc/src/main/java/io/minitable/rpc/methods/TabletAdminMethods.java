@@ -1,12 +1,12 @@
 package io.minitable.rpc.methods;
 
-import io.minitable.protocol.DamagedRowsRequest;
-import io.minitable.protocol.DamagedRowsResponse;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.CheckLeadersResponse;
 import io.minitable.protocol.CreateTabletRequest;
+import io.minitable.protocol.DamagedRowsRequest;
+import io.minitable.protocol.DamagedRowsResponse;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.FreezeTabletRequest;
 import io.minitable.protocol.FreezeTabletResponse;
@@ -41,8 +41,9 @@ public final class TabletAdminMethods {
     public static final Method<InspectReplicaRequest, FrozenState> FETCH_FROZEN =
             Method.bulk("tablet_admin.fetch_frozen", InspectReplicaRequest.parser(), FrozenState.parser());
 
-/** Between the servers of a tablet that has no sound replica left. */
-public static final Method<DamagedRowsRequest, DamagedRowsResponse> READ_DAMAGED = Method.bulk("tablet_admin.read_damaged", DamagedRowsRequest.parser(), DamagedRowsResponse.parser());
+    /** Between the servers of a tablet that has no sound replica left. */
+    public static final Method<DamagedRowsRequest, DamagedRowsResponse> READ_DAMAGED =
+            Method.bulk("tablet_admin.read_damaged", DamagedRowsRequest.parser(), DamagedRowsResponse.parser());
 
     public static final Method<SetReplicasRequest, TabletAdminResponse> SET_REPLICAS =
             Method.live("tablet_admin.set_replicas", SetReplicasRequest.parser(), TabletAdminResponse.parser());

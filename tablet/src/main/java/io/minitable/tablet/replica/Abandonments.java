@@ -1,6 +1,5 @@
 package io.minitable.tablet.replica;
 
-import java.util.stream.Stream;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +97,10 @@ public final class Abandonments {
                 && !replica.tablet()
                         .record()
                         .getKeys()
-                        .equals(request.hasHeldKeys() ? request.getHeldKeys() : request.getSuccessor().getKeys())) {
+                        .equals(
+                                request.hasHeldKeys()
+                                        ? request.getHeldKeys()
+                                        : request.getSuccessor().getKeys())) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error("tablet " + replica.id() + " has split since it was forced");
         }
         StoredTablets.beginAbandoning(keeper.store(), request);
@@ -116,31 +119,52 @@ public final class Abandonments {
         if (!keeper.canWrite()) {
             return finishLater(replica, request);
         }
-Shortfall shortfall = new Shortfall(replica.tablet(), request);
-if (request.hasSuccessor() && (!request.hasHeldKeys() || shortfall.inheritedUntil() >= replica.tablet().unchangedSince())) {
-return succeed(replica, request);
-}
-AbandonReplicaRequest judged = request.toBuilder().clearPresent().setInheritedUntil(shortfall.inheritedUntil()).build();
-FrozenTablet tablet = replica.tablet().freeze();
-return save(tablet, fileName(tablet, ""), judged, "was forced").handle((hasRows, failure) -> {
-tablet.close();
-if (failure != null) {
-LOG.warn("The rows of tablet {} cannot be set aside yet: {}", replica.id(), MinitableException.from(failure).getMessage());
-return finishLater(replica, request);
-}
-if (request.hasSuccessor()) {
-return replicas.holds(replica) && keeper.canWrite() ? succeed(replica, request) : finishLater(replica, request);
-}
-lossListener.accept(shortfall.losses(hasRows, "%s had later writes in tablet %d, which was forced, and has set its rows aside".formatted(environment.self().getName(), replica.id())));
-return Futures.done();
-}).thenCompose(rest -> rest);
-}
+        Shortfall shortfall = new Shortfall(replica.tablet(), request);
+        if (request.hasSuccessor()
+                && (!request.hasHeldKeys()
+                        || shortfall.inheritedUntil() >= replica.tablet().unchangedSince())) {
+            return succeed(replica, request);
+        }
+        AbandonReplicaRequest judged = request.toBuilder()
+                .clearPresent()
+                .setInheritedUntil(shortfall.inheritedUntil())
+                .build();
+        FrozenTablet tablet = replica.tablet().freeze();
+        return save(tablet, fileName(tablet, ""), judged, "was forced")
+                .handle((hasRows, failure) -> {
+                    tablet.close();
+                    if (failure != null) {
+                        LOG.warn(
+                                "The rows of tablet {} cannot be set aside yet: {}",
+                                replica.id(),
+                                MinitableException.from(failure).getMessage());
+                        return finishLater(replica, request);
+                    }
+                    if (request.hasSuccessor()) {
+                        return replicas.holds(replica) && keeper.canWrite()
+                                ? succeed(replica, request)
+                                : finishLater(replica, request);
+                    }
+                    lossListener.accept(shortfall.losses(
+                            hasRows,
+                            "%s had later writes in tablet %d, which was forced, and has set its rows aside"
+                                    .formatted(environment.self().getName(), replica.id())));
+                    return Futures.done();
+                })
+                .thenCompose(rest -> rest);
+    }
 
-private CompletableFuture<Void> succeed(Replica replica, AbandonReplicaRequest request) {
-List<Replica> heirs = replicas.succeed(replica, Stream.concat(Stream.of(request.getSuccessor()), request.getFurtherSuccessorsList().stream()).toList());
-heirs.forEach(heir -> LOG.warn("Tablet {} was forced, and goes on from this replica as tablet {}", replica.id(), heir.id()));
-return Futures.all(heirs.stream().map(heir -> host.create(heir.id(), heir)).toList()).thenAccept(_ -> {});
-}
+    private CompletableFuture<Void> succeed(Replica replica, AbandonReplicaRequest request) {
+        List<Replica> heirs = replicas.succeed(
+                replica,
+                Stream.concat(Stream.of(request.getSuccessor()), request.getFurtherSuccessorsList().stream())
+                        .toList());
+        heirs.forEach(heir ->
+                LOG.warn("Tablet {} was forced, and goes on from this replica as tablet {}", replica.id(), heir.id()));
+        return Futures.all(
+                        heirs.stream().map(heir -> host.create(heir.id(), heir)).toList())
+                .thenAccept(_ -> {});
+    }
 
     private CompletableFuture<Void> finishLater(Replica replica, AbandonReplicaRequest request) {
         return environment.loop().after(RETRY).thenCompose(_ -> finish(replica, request));
@@ -192,6 +216,7 @@ return Futures.all(heirs.stream().map(heir -> host.create(heir.id(), heir)).toLi
 
     private static String write(FrozenTablet tablet, AbandonReplicaRequest request, String fate, OutputStream file)
             throws IOException {
+        long tableId = tablet.header().getRecord().getTableId();
         long all = 0;
         long later = 0;
         try (OutputStream out = new BufferedOutputStream(new GZIPOutputStream(file, BUFFER_BYTES), BUFFER_BYTES);
@@ -199,6 +224,7 @@ return Futures.all(heirs.stream().map(heir -> host.create(heir.id(), heir)).toLi
             AbandonedRowsHeader.newBuilder()
                     .setFormatVersion(Formats.VERSION)
                     .setRequest(request)
+                    .setTableId(tableId)
                     .setKeys(Messages.of(tablet.range()))
                     .build()
                     .writeDelimitedTo(out);
@@ -208,10 +234,10 @@ return Futures.all(heirs.stream().map(heir -> host.create(heir.id(), heir)).toLi
                 later += row.commitTimestamp() > request.getInheritedUntil() ? 1 : 0;
             }
         }
-        String note = "%d rows of table \"%s\" from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
+        String note = "%d rows of table %s from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
                 .formatted(
                         all,
-                        request.getTable().getName(),
+                        request.hasTable() ? "\"" + request.getTable().getName() + "\"" : String.valueOf(tableId),
                         request.getTabletId(),
                         fate,
                         request.getInheritedUntil() == 0

@@ -63,29 +63,49 @@ final class Mender {
     }
 
     void serve() {
-        environment.rpc().serve(TabletAdminMethods.READ_DAMAGED, request -> readOwn(request.getCopy(),
-                new Span(Space.ROWS, request.getStart().toByteArray(), request.getEnd().toByteArray())));
+        environment
+                .rpc()
+                .serve(
+                        TabletAdminMethods.READ_DAMAGED,
+                        request -> readOwn(
+                                request.getCopy(),
+                                new Span(
+                                        Space.ROWS,
+                                        request.getStart().toByteArray(),
+                                        request.getEnd().toByteArray())));
     }
 
-    CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(long tabletId, long lowestIndex, long highestIndex, List<NodeRef> members) {
-        return withCopies(tabletId, copies -> copies.filter(copy -> lowestIndex <= copy.index() && copy.index() <= highestIndex).findFirst())
+    CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(
+            long tabletId, long lowestIndex, long highestIndex, List<NodeRef> members) {
+        return withCopies(
+                        tabletId,
+                        copies -> copies.filter(copy -> lowestIndex <= copy.index() && copy.index() <= highestIndex)
+                                .findFirst())
                 .thenCompose(found -> found.filter(_ -> !replicas.ids().contains(tabletId))
-                        .flatMap(copy -> replicas.receive(tabletId, copy.header().toByteString()).map(sink -> new Transfer(copy, sink, members).run()))
+                        .flatMap(
+                                copy -> replicas.receive(tabletId, copy.header().toByteString())
+                                        .map(sink -> new Transfer(copy, sink, members).run()))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
                 .exceptionally(failure -> {
-                    LOG.error("Tablet {} cannot be mended: {}", tabletId, MinitableException.from(failure).getMessage());
+                    LOG.error(
+                            "Tablet {} cannot be mended: {}",
+                            tabletId,
+                            MinitableException.from(failure).getMessage());
                     return Optional.empty();
                 });
     }
 
     /** Retry records, unlike rows, are the same only in a copy of the very same entry. */
     private CompletableFuture<DamagedRowsResponse> readOwn(TabletSnapshotHeader wanted, Span span) {
-        return withCopies(wanted.getRecord().getTabletId(), copies -> copies
-                .filter(copy -> span.space() == Space.ROWS ? copy.hasRowsOf(wanted) : copy.header().equals(wanted))
-                .map(copy -> copy.read(span))
-                .filter(Mender::isProgress)
-                .findFirst()
-                .orElse(DamagedRowsResponse.getDefaultInstance()));
+        return withCopies(
+                wanted.getRecord().getTabletId(),
+                copies -> copies.filter(copy -> span.space() == Space.ROWS
+                                ? copy.hasRowsOf(wanted)
+                                : copy.header().equals(wanted))
+                        .map(copy -> copy.read(span))
+                        .filter(Mender::isProgress)
+                        .findFirst()
+                        .orElse(DamagedRowsResponse.getDefaultInstance()));
     }
 
     private static boolean isProgress(DamagedRowsResponse response) {
@@ -126,7 +146,9 @@ final class Mender {
             this.header = copy.header();
             this.index = copy.index();
             this.sink = sink;
-            this.others = members.stream().filter(member -> member.getId() != environment.self().getId()).toList();
+            this.others = members.stream()
+                    .filter(member -> member.getId() != environment.self().getId())
+                    .toList();
             this.spans = new ArrayDeque<>(StoredTablets.rowSpans(header.getRecord()));
             spans.addFirst(copy.retryRecords());
         }
@@ -150,7 +172,9 @@ final class Mender {
 
         private CompletableFuture<Void> finish() {
             return sink.finish(index).thenAccept(machine -> {
-                LOG.warn("Tablet {} had no sound replica, and was mended from damaged stores", header.getRecord().getTabletId());
+                LOG.warn(
+                        "Tablet {} had no sound replica, and was mended from damaged stores",
+                        header.getRecord().getTabletId());
                 result.complete(Optional.of(machine));
             });
         }
@@ -158,11 +182,13 @@ final class Mender {
         private CompletableFuture<Void> copy(Span span) {
             CompletableFuture<DamagedRowsResponse> read = readOwn(header, span);
             for (NodeRef other : span.space() == Space.ROWS ? others : List.<NodeRef>of()) {
-                read = read.thenCompose(soFar -> isProgress(soFar) ? CompletableFuture.completedFuture(soFar) : ask(other, span));
+                read = read.thenCompose(
+                        soFar -> isProgress(soFar) ? CompletableFuture.completedFuture(soFar) : ask(other, span));
             }
             return read.thenCompose(response -> {
                 if (!isProgress(response)) {
-                    throw SqlState.DATA_CORRUPTED.error("a part of it is damaged here, and no other server that is up has that part as of the same write");
+                    throw SqlState.DATA_CORRUPTED.error(
+                            "a part of it is damaged here, and no other server that is up has that part as of the same write");
                 }
                 TabletSnapshotChunk chunk = response.getChunk();
                 if (!response.getComplete()) {
@@ -174,9 +200,14 @@ final class Mender {
         }
 
         private CompletableFuture<DamagedRowsResponse> ask(NodeRef other, Span span) {
-            DamagedRowsRequest request = DamagedRowsRequest.newBuilder().setCopy(header)
-                    .setStart(ByteString.copyFrom(span.start())).setEnd(ByteString.copyFrom(span.end())).build();
-            return environment.rpc().call(other.getAddress(), TabletAdminMethods.READ_DAMAGED, request, TIMEOUT)
+            DamagedRowsRequest request = DamagedRowsRequest.newBuilder()
+                    .setCopy(header)
+                    .setStart(ByteString.copyFrom(span.start()))
+                    .setEnd(ByteString.copyFrom(span.end()))
+                    .build();
+            return environment
+                    .rpc()
+                    .call(other.getAddress(), TabletAdminMethods.READ_DAMAGED, request, TIMEOUT)
                     .exceptionally(_ -> DamagedRowsResponse.getDefaultInstance());
         }
     }

@@ -1,7 +1,5 @@
 package io.minitable.tablet.replica;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -25,9 +23,11 @@ import io.minitable.tablet.storage.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +65,10 @@ public final class Recollections {
     private final StoreKeeper keeper;
     private final List<Destroyed> waiting = new ArrayList<>();
 
-/** Those that are remembered already, and are about to be destroyed. */
-private final Set<Long> releasedIds = new HashSet<>();
+    /** Those that are remembered already, and are about to be destroyed. */
+    private final Set<Long> releasedIds = new HashSet<>();
 
-private boolean stopping;
+    private boolean stopping;
 
     /** The lineages with which replicas have been copied aside, by tablet. */
     private final Map<Long, Lineage> copied = new HashMap<>();
@@ -84,7 +84,7 @@ private boolean stopping;
 
         CompletableFuture<Void> filed = Futures.done();
         int acquittals;
-final CompletableFuture<Void> dropped = new CompletableFuture<>();
+        final CompletableFuture<Void> dropped = new CompletableFuture<>();
 
         Destroyed(Recollection recollection, @Nullable FrozenTablet rows) {
             this.recollection = recollection;
@@ -94,9 +94,8 @@ final CompletableFuture<Void> dropped = new CompletableFuture<>();
 
         void dropRows() {
             Optional.ofNullable(rows).ifPresent(FrozenTablet::close);
-rows = null;
-Futures.complete(dropped);
-
+            rows = null;
+            Futures.complete(dropped);
         }
     }
 
@@ -122,26 +121,30 @@ Futures.complete(dropped);
             LOG.warn("What destroyed replicas had seen cannot be read: {}", damage.getMessage());
         }
         replicas.beforeRetiring(this::remember);
-replicas.releaseWith(this::release);
+        replicas.releaseWith(this::release);
         abandonments.onLoss(this::rememberLosses);
         repeat(INTERVAL, this::tellOfTheDestroyed);
         repeat(LEADERLESS_INTERVAL, this::tellOfTheLeaderless);
     }
 
-/** The rows stay in the store, where a crash does not lose them, until they are judged or in a file. */
-private CompletableFuture<Void> release(Replica replica) {
-int position = waiting.size();
-remember(replica);
-releasedIds.add(replica.id());
-if (waiting.size() == position || waiting.getLast().rows == null) { return Futures.done(); }
-Destroyed destroyed = waiting.getLast();
-replica.withdraw();
-var _ = tellOfTheDestroyed();
-return destroyed.dropped.thenCompose(_ -> stopping ? new CompletableFuture<>() : Futures.done());
-}
+    /** The rows stay in the store, where a crash does not lose them, until they are judged or in a file. */
+    private CompletableFuture<Void> release(Replica replica) {
+        int position = waiting.size();
+        remember(replica);
+        releasedIds.add(replica.id());
+        if (waiting.size() == position || waiting.getLast().rows == null) {
+            return Futures.done();
+        }
+        Destroyed destroyed = waiting.getLast();
+        replica.withdraw();
+        var _ = tellOfTheDestroyed();
+        return destroyed.dropped.thenCompose(_ -> stopping ? new CompletableFuture<>() : Futures.done());
+    }
 
     private void remember(Replica replica) {
-if (releasedIds.remove(replica.id())) { return; }
+        if (releasedIds.remove(replica.id())) {
+            return;
+        }
         boolean isCopied = replica.lineage().equals(copied.remove(replica.id()));
         if (isCopied || !isWorthTelling(replica) || replicas.isFenced(replica.id()) || waiting.size() >= MAX_WAITING) {
             return;
@@ -168,12 +171,14 @@ if (releasedIds.remove(replica.id())) { return; }
 
     private void store(Destroyed destroyed) {
         waiting.add(destroyed);
-if (!keeper.store().isCorrupt()) { StoredRecollections.add(keeper.store(), destroyed.recollection); }
+        if (!keeper.store().isCorrupt()) {
+            StoredRecollections.add(keeper.store(), destroyed.recollection);
+        }
     }
 
     /** For a server that stops: completes once no destroyed replica's rows are only in memory, or they cannot be written. */
     public CompletableFuture<Void> keepUnjudged() {
-stopping = true;
+        stopping = true;
         if (waiting.stream().allMatch(destroyed -> destroyed.rows == null)) {
             return Futures.done();
         }

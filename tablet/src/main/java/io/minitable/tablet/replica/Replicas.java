@@ -1,12 +1,11 @@
 package io.minitable.tablet.replica;
 
-import java.util.function.Function;
-import io.minitable.protocol.NodeRef;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PinRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletRecord;
@@ -44,6 +43,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +62,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final ProposalTurns turns;
     private final Worker sender;
     private final Pins pins;
-private final Mender mender;
+    private final Mender mender;
     private final NodeTime time;
     private final TreeMap<Long, Replica> byId = new TreeMap<>();
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
@@ -72,7 +72,7 @@ private final Mender mender;
     private @Nullable List<Replica> leading;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private Consumer<Replica> retirementListener = _ -> {};
-private Function<Replica, CompletableFuture<Void>> releaser = _ -> Futures.done();
+    private Function<Replica, CompletableFuture<Void>> releaser = _ -> Futures.done();
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
         this.environment = environment;
@@ -87,8 +87,8 @@ private Function<Replica, CompletableFuture<Void>> releaser = _ -> Futures.done(
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
         this.pins = new Pins(environment);
-this.mender = new Mender(environment, this, store);
-mender.serve();
+        this.mender = new Mender(environment, this, store);
+        mender.serve();
     }
 
     /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */
@@ -101,8 +101,10 @@ mender.serve();
         retirementListener = listener;
     }
 
-/** Names who says when the rows of a replica that its group has removed may go. */
-void releaseWith(Function<Replica, CompletableFuture<Void>> consent) { releaser = consent; }
+    /** Names who says when the rows of a replica that its group has removed may go. */
+    void releaseWith(Function<Replica, CompletableFuture<Void>> consent) {
+        releaser = consent;
+    }
 
     /** Names who takes the replicas of absorbed keys off this node. Call it before any group has had a turn. */
     void makeRoomWith(BiFunction<Replica, Absorption, CompletableFuture<Void>> maker) {
@@ -221,11 +223,13 @@ void releaseWith(Function<Replica, CompletableFuture<Void>> consent) { releaser 
         return add(StoredTablets.create(store, descriptor));
     }
 
-/** Makes new tablets of a withdrawn replica's rows. */
-List<Replica> succeed(Replica survivor, List<TabletDescriptor> successors) {
-retire(survivor);
-return StoredTablets.succeed(survivor.tablet(), successors).stream().map(this::add).toList();
-}
+    /** Makes new tablets of a withdrawn replica's rows. */
+    List<Replica> succeed(Replica survivor, List<TabletDescriptor> successors) {
+        retire(survivor);
+        return StoredTablets.succeed(survivor.tablet(), successors).stream()
+                .map(this::add)
+                .toList();
+    }
 
     Replica add(Tablet tablet) {
         Replica replica = new Replica(this, environment, turns, clock, keeper, tablet);
@@ -298,15 +302,16 @@ return StoredTablets.succeed(survivor.tablet(), successors).stream().map(this::a
         return Optional.of(snapshot);
     }
 
-@Override
-public CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(long groupId, long lowestIndex, long highestIndex, List<NodeRef> members) {
-return mender.mend(groupId, lowestIndex, highestIndex, members);
-}
+    @Override
+    public CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(
+            long groupId, long lowestIndex, long highestIndex, List<NodeRef> members) {
+        return mender.mend(groupId, lowestIndex, highestIndex, members);
+    }
 
-@Override
-public CompletableFuture<Void> release(long groupId) {
-return Optional.ofNullable(byId.get(groupId)).map(releaser).orElseGet(Futures::done);
-}
+    @Override
+    public CompletableFuture<Void> release(long groupId) {
+        return Optional.ofNullable(byId.get(groupId)).map(releaser).orElseGet(Futures::done);
+    }
 
     @Override
     public void destroy(long groupId) {

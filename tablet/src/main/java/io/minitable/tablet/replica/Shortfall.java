@@ -25,9 +25,9 @@ record Shortfall(Tablet tablet, AbandonReplicaRequest request) {
         if (parted >= tablet.unchangedSince()) {
             return parted;
         }
-long until = Math.min(parted, request.getInheritedUntil());
-// Restored rows keep their old timestamps, whenever they came.
-return tablet.record().getWritten() && tablet.record().getWrittenSince() <= until ? until : 0;
+        long until = Math.min(parted, request.getInheritedUntil());
+        // Restored rows keep their old timestamps, whenever they came.
+        return tablet.record().getWritten() && tablet.record().getWrittenSince() <= until ? until : 0;
     }
 
     /** Where the lineages cannot say, the force's own time counts, if it has one. */

@@ -109,7 +109,8 @@ public final class Absorption {
                 .setGrownVersion(grownVersion)
                 .setEndVersion(right.getEndVersion())
                 .setShapeIndex(index)
-                .setWritten(left.getWritten() || right.getWritten()).setWrittenSince(Math.max(left.getWrittenSince(), right.getWrittenSince()))
+                .setWritten(left.getWritten() || right.getWritten())
+                .setWrittenSince(Math.max(left.getWrittenSince(), right.getWrittenSince()))
                 .clearLastChildId()
                 .clearHistories();
         histories.parts().stream()

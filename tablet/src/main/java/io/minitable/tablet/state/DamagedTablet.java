@@ -26,7 +26,9 @@ public record DamagedTablet(StoreReader store, TabletSnapshotHeader header) {
         try {
             byte[] storedRecord = store.get(Space.STATE, StateKeys.record(tabletId));
             byte[] storedProgress = store.get(Space.STATE, StateKeys.progress(tabletId));
-            if (storedRecord == null || storedProgress == null || store.get(Space.STATE, StateKeys.unfinished(tabletId)) != null
+            if (storedRecord == null
+                    || storedProgress == null
+                    || store.get(Space.STATE, StateKeys.unfinished(tabletId)) != null
                     || store.get(Space.STATE, StateKeys.abandonment(tabletId)) != null) {
                 return Optional.empty();
             }
@@ -52,7 +54,8 @@ public record DamagedTablet(StoreReader store, TabletSnapshotHeader header) {
         return header.getRecord().getKeys().equals(other.getRecord().getKeys())
                 && header.getRecord().getHistory() == other.getRecord().getHistory()
                 && progress.getUnchangedSince() == other.getProgress().getUnchangedSince()
-                && (progress.getUnchangedSince() != 0 || progress.getLast() == other.getProgress().getLast());
+                && (progress.getUnchangedSince() != 0
+                        || progress.getLast() == other.getProgress().getLast());
     }
 
     public Span retryRecords() {
@@ -62,11 +65,13 @@ public record DamagedTablet(StoreReader store, TabletSnapshotHeader header) {
     /** The span's first entries, up to the first that cannot be read. */
     public DamagedRowsResponse read(Span span) {
         DamagedRowsResponse.Builder response = DamagedRowsResponse.newBuilder();
-        TabletSnapshotChunk.Builder chunk = response.getChunkBuilder().setSpace(span.space().name());
+        TabletSnapshotChunk.Builder chunk =
+                response.getChunkBuilder().setSpace(span.space().name());
         try (StoreCursor entries = store.cursor(span)) {
             for (long bytes = 0; bytes < CHUNK_BYTES && entries.valid(); entries.next()) {
                 byte[] value = entries.value();
-                chunk.addKeys(UnsafeByteOperations.unsafeWrap(entries.key())).addValues(UnsafeByteOperations.unsafeWrap(value));
+                chunk.addKeys(UnsafeByteOperations.unsafeWrap(entries.key()))
+                        .addValues(UnsafeByteOperations.unsafeWrap(value));
                 bytes += entries.key().length + value.length;
             }
             return response.setComplete(!entries.valid()).build();

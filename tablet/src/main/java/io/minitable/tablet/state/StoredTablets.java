@@ -1,7 +1,7 @@
 package io.minitable.tablet.state;
 
-import io.minitable.core.KeyRangeMap;
 import io.minitable.core.HashBand;
+import io.minitable.core.KeyRangeMap;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.GroupMembers;
@@ -54,14 +54,18 @@ public final class StoredTablets {
                 .map(stored -> Formats.parse(AbandonReplicaRequest.parser(), stored));
     }
 
-/** Gives a tablet's rows, time and retry records to new tablets, in one batch that also ends the old one and its other rows. */
-public static List<Tablet> succeed(Tablet old, List<TabletDescriptor> successors) {
-KeyRangeMap<TabletDescriptor> taken = new KeyRangeMap<>();
-successors.forEach(successor -> taken.put(Messages.range(successor.getKeys()), successor));
-return old.succeededBy(
-successors.stream().map(successor -> founded(old.record().toBuilder().setLogFrom(old.lastEntry()), successor)).toList(),
-taken.gaps(old.range()).stream().flatMap(keys -> Rows.spans(old.tableId(), keys, HashBand.ALL).stream()).toList());
-}
+    /** Gives a tablet's rows, time and retry records to new tablets, in one batch that also ends the old one and its other rows. */
+    public static List<Tablet> succeed(Tablet old, List<TabletDescriptor> successors) {
+        KeyRangeMap<TabletDescriptor> taken = new KeyRangeMap<>();
+        successors.forEach(successor -> taken.put(Messages.range(successor.getKeys()), successor));
+        return old.succeededBy(
+                successors.stream()
+                        .map(successor -> founded(old.record().toBuilder().setLogFrom(old.lastEntry()), successor))
+                        .toList(),
+                taken.gaps(old.range()).stream()
+                        .flatMap(keys -> Rows.spans(old.tableId(), keys, HashBand.ALL).stream())
+                        .toList());
+    }
 
     /** The tablets that survived a restart. What a snapshot left unfinished is erased. */
     public static List<Tablet> load(Store store) {

@@ -1,6 +1,5 @@
 package io.minitable.tablet.state;
 
-import io.minitable.tablet.storage.Span;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -23,6 +22,7 @@ import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -113,16 +113,18 @@ public final class Tablet {
         return tablet;
     }
 
-/** Hands its rows, time and retry records to tablets with these records, in one batch that also ends this one. */
-List<Tablet> succeededBy(List<TabletRecord> successors, List<Span> droppedRows) {
-List<Tablet> heirs = successors.stream().map(successor -> new Tablet(store, successor, progress(0), retries.copy(), new ChangeTail(last))).toList();
-store.write(batch -> {
-batch.delete(StateKeys.everything(id()));
-droppedRows.forEach(batch::delete);
-heirs.forEach(heir -> heir.save(batch));
-});
-return heirs;
-}
+    /** Hands its rows, time and retry records to tablets with these records, in one batch that also ends this one. */
+    List<Tablet> succeededBy(List<TabletRecord> successors, List<Span> droppedRows) {
+        List<Tablet> heirs = successors.stream()
+                .map(successor -> new Tablet(store, successor, progress(0), retries.copy(), new ChangeTail(last)))
+                .toList();
+        store.write(batch -> {
+            batch.delete(StateKeys.everything(id()));
+            droppedRows.forEach(batch::delete);
+            heirs.forEach(heir -> heir.save(batch));
+        });
+        return heirs;
+    }
 
     /** Whether the entry may change which keys the tablet serves. */
     public static boolean reshapes(TabletCommand command) {

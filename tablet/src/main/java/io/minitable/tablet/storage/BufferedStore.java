@@ -1,8 +1,8 @@
 package io.minitable.tablet.storage;
 
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -287,8 +287,10 @@ public final class BufferedStore implements Store {
         return acceptedWrites;
     }
 
-@Override
-public List<StoreSnapshot> openSetAside() { return store.openSetAside(); }
+    @Override
+    public List<StoreSnapshot> openSetAside() {
+        return store.openSetAside();
+    }
 
     @Override
     public void reset() {

@@ -39,8 +39,10 @@ public interface Store extends StoreReader, AutoCloseable {
     /** Sets the contents aside and starts empty. Snapshots and cursors that are open fail from now on. */
     void reset();
 
-/** Opens, for reading, those that were set aside and can be opened, the latest first. It blocks. */
-default List<StoreSnapshot> openSetAside() { return List.of(); }
+    /** Opens, for reading, those that were set aside and can be opened, the latest first. It blocks. */
+    default List<StoreSnapshot> openSetAside() {
+        return List.of();
+    }
 
     @Override
     void close();

@@ -18,7 +18,12 @@ import io.minitable.tablet.storage.MemoryStore;
 import org.junit.jupiter.api.Test;
 
 class ShortfallTest {
-    private final Tablet tablet = StoredTablets.create(new MemoryStore(), TabletDescriptor.newBuilder().setTabletId(Requests.TABLET).setTableId(Requests.TABLE).build());
+    private final Tablet tablet = StoredTablets.create(
+            new MemoryStore(),
+            TabletDescriptor.newBuilder()
+                    .setTabletId(Requests.TABLET)
+                    .setTableId(Requests.TABLE)
+                    .build());
 
     @Test
     void everyRowCountsIfARestoreWentOnAfterTheParting() {
@@ -46,14 +51,29 @@ class ShortfallTest {
     }
 
     private Shortfall partHere() {
-        return new Shortfall(tablet, AbandonReplicaRequest.newBuilder().setInheritedUntil(tablet.lastEntry()).addPresent(WitnessedKeys.newBuilder().setLineage(tablet.lineage())).build());
+        return new Shortfall(
+                tablet,
+                AbandonReplicaRequest.newBuilder()
+                        .setInheritedUntil(tablet.lastEntry())
+                        .addPresent(WitnessedKeys.newBuilder().setLineage(tablet.lineage()))
+                        .build());
     }
 
     private static Mutation restore(long key) {
-        return put(key, "restored").toBuilder().setKind(Mutation.Kind.RESTORE).setIfCommitTimestamp(5).build();
+        return put(key, "restored").toBuilder()
+                .setKind(Mutation.Kind.RESTORE)
+                .setIfCommitTimestamp(5)
+                .build();
     }
 
     private void apply(long time, Mutation mutation) {
-        var _ = tablet.apply(tablet.appliedIndex() + 1, TabletCommand.newBuilder().setFormatVersion(Formats.VERSION).setProposedTimestamp(time).addWrites(request(1, time, mutation)).build(), GroupMembers::getDefaultInstance);
+        var _ = tablet.apply(
+                tablet.appliedIndex() + 1,
+                TabletCommand.newBuilder()
+                        .setFormatVersion(Formats.VERSION)
+                        .setProposedTimestamp(time)
+                        .addWrites(request(1, time, mutation))
+                        .build(),
+                GroupMembers::getDefaultInstance);
     }
 }

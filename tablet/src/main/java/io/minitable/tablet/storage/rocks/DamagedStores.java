@@ -41,12 +41,16 @@ public final class DamagedStores {
         LOG.error("Moved the store to {}; delete it once every tablet is ready", aside);
     }
 
-    public static boolean isOne(Path folder) { return Files.exists(folder.resolve("CURRENT")); }
+    public static boolean isOne(Path folder) {
+        return Files.exists(folder.resolve("CURRENT"));
+    }
 
-/** It changes nothing in the folder. */
-public static StoreSnapshot open(Path folder) { return new Reader(new RocksDatabase(folder, READING, true)); }
+    /** It changes nothing in the folder. */
+    public static StoreSnapshot open(Path folder) {
+        return new Reader(new RocksDatabase(folder, READING, true));
+    }
 
-static List<StoreSnapshot> openBeside(Path directory) {
+    static List<StoreSnapshot> openBeside(Path directory) {
         List<StoreSnapshot> opened = new ArrayList<>();
         for (Path folder : besides(directory)) {
             try {
@@ -60,8 +64,10 @@ static List<StoreSnapshot> openBeside(Path directory) {
 
     private static List<Path> besides(Path directory) {
         try (Stream<Path> siblings = Files.list(directory.toAbsolutePath().resolveSibling("."))) {
-            return siblings.filter(path -> String.valueOf(path.getFileName()).startsWith(directory.getFileName() + SUFFIX))
-                    .sorted(Comparator.<Path>comparingLong(path -> path.toFile().lastModified()).reversed())
+            return siblings.filter(
+                            path -> String.valueOf(path.getFileName()).startsWith(directory.getFileName() + SUFFIX))
+                    .sorted(Comparator.<Path>comparingLong(path -> path.toFile().lastModified())
+                            .reversed())
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

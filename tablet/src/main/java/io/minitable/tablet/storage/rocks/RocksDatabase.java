@@ -53,10 +53,12 @@ final class RocksDatabase implements AutoCloseable {
 
     private boolean closed;
 
-    RocksDatabase(Path directory, StoreOptions options) { this(directory, options, false); }
+    RocksDatabase(Path directory, StoreOptions options) {
+        this(directory, options, false);
+    }
 
-/** One that is damaged is only read, and is opened without checks. */
- RocksDatabase(Path directory, StoreOptions options, boolean isDamaged) {
+    /** One that is damaged is only read, and is opened without checks. */
+    RocksDatabase(Path directory, StoreOptions options, boolean isDamaged) {
         RocksLibrary.load();
         tuning = new RocksTuning(options);
         databaseOptions = tuning.database();
@@ -67,7 +69,11 @@ final class RocksDatabase implements AutoCloseable {
                 .toList();
         try {
             files = tuning.own(new SstFileManager(Env.getDefault()));
-            rocks = isDamaged ? RocksDB.openReadOnly(databaseOptions.setParanoidChecks(false), directory.toString(), descriptors, families) : RocksDB.open(databaseOptions.setSstFileManager(files), directory.toString(), descriptors, families);
+            rocks = isDamaged
+                    ? RocksDB.openReadOnly(
+                            databaseOptions.setParanoidChecks(false), directory.toString(), descriptors, families)
+                    : RocksDB.open(
+                            databaseOptions.setSstFileManager(files), directory.toString(), descriptors, families);
         } catch (RocksDBException e) {
             tuning.close();
             throw translate(e);

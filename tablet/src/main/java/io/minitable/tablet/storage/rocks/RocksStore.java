@@ -1,7 +1,5 @@
 package io.minitable.tablet.storage.rocks;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.core.DurableFiles;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.RowFile;
@@ -249,17 +247,19 @@ public final class RocksStore implements Store {
         }
     }
 
-@Override
-public List<StoreSnapshot> openSetAside() { return DamagedStores.openBeside(directory); }
+    @Override
+    public List<StoreSnapshot> openSetAside() {
+        return DamagedStores.openBeside(directory);
+    }
 
     @Override
     public void reset() {
-try {
-// Copies can fill each other's holes only if they have the same rows, as the latest ones are likeliest to.
-flush();
-} catch (StoreException e) {
-LOG.warn("The damaged store cannot be flushed: {}", e.getMessage());
-}
+        try {
+            // Copies can fill each other's holes only if they have the same rows, as the latest ones are likeliest to.
+            flush();
+        } catch (StoreException e) {
+            LOG.warn("The damaged store cannot be flushed: {}", e.getMessage());
+        }
         database.close();
         DamagedStores.setAside(directory);
         database = new RocksDatabase(directory, options);
