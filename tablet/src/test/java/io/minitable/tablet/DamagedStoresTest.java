@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,7 +119,7 @@ class DamagedStoresTest {
         byte[] bytes = Files.readAllBytes(largest);
         bytes[bytes.length * (position + 1) / 5] ^= 1;
         Files.write(largest, bytes, StandardOpenOption.WRITE);
-        assertThatThrownBy(() -> Stream.concat(files.stream(), files.stream()).forEach(_ -> server.store.scrub()))
+        assertThatThrownBy(() -> IntStream.rangeClosed(0, 2 * files.size()).forEach(_ -> server.store.scrub()))
                 .isInstanceOf(StoreException.class);
     }
 }
