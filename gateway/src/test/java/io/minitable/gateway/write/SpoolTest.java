@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
+import io.minitable.core.RowValue;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.protocol.Mutation;
 import java.nio.file.Path;
@@ -68,8 +69,9 @@ class SpoolTest {
     }
 
     private static Change change(int number) {
-        return Change.of(
-                        Mutation.Kind.UPDATE, Key.of((long) number), ByteString.copyFromUtf8("value " + number), number)
+        var patch = new RowValue.Builder(16);
+        patch.add("value " + number);
+        return Change.of(Mutation.Kind.UPDATE, Key.of((long) number), patch.build(), number)
                 .withImage(ByteString.copyFromUtf8("image"))
                 .committedAt(number + 1);
     }
