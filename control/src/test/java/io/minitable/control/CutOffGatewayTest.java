@@ -98,6 +98,17 @@ class CutOffGatewayTest {
     }
 
     @Test
+    void aNewLeaderKnowsWhatTheDeadHadConfirmed() {
+        List.of("far", "t4", "t5").forEach(name -> cluster.node(name).crash());
+        cluster.leader().crash();
+        cluster.runSeconds(30);
+
+        cluster.await(client.createTable("other", VirtualCluster.SCHEMA, List.of(), List.of()));
+
+        cluster.assertRefused(client.rename("docs", "pages"), SqlState.NOT_IN_PREREQUISITE_STATE);
+    }
+
+    @Test
     void aDrainedOneNeedsTheControllers() {
         cluster.await(client.drainNode("far"));
         cluster.runSeconds(2);

@@ -4,6 +4,7 @@ import io.minitable.control.agent.CatalogLease;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CatalogWitnesses;
+import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
@@ -37,6 +38,7 @@ final class CatalogSpread {
     CatalogSpread(Term term, NodeTracker nodes) {
         this.term = term;
         this.nodes = nodes;
+        this.spreadVersion = term.state().spreadVersion();
     }
 
     /** A drained gateway gets none, since it is taken to be stopped once it is silent. */
@@ -81,6 +83,8 @@ final class CatalogSpread {
             }
         }
         spreadVersion = version;
+        // The next leader may never hear from those that have confirmed it.
+        var _ = term.log().propose(ControlCommand.newBuilder().setRaiseSpreadVersion(version));
         unrenewableSinceNanos.headMap(version, true).clear();
         return true;
     }

@@ -56,6 +56,7 @@ public final class ControlState {
     private final SecondReading secondReading = new SecondReading(this);
     private ClockState clock = ClockState.getDefaultInstance();
     private long clusterId;
+    private long spreadVersion;
 
     /** Plug-ins are added before the first command or snapshot, in the same order on every controller. */
     public void add(ControlPlugin plugin) {
@@ -76,6 +77,11 @@ public final class ControlState {
 
     public Catalog catalog() {
         return catalog.catalog();
+    }
+
+    /** No gateway can begin a statement under a catalog that is older than this. */
+    public long spreadVersion() {
+        return spreadVersion;
     }
 
     public TabletDirectory directory() {
@@ -169,6 +175,7 @@ public final class ControlState {
                 nodes.listSetAside(
                         command.getListSetAside().getNodeId(),
                         command.getListSetAside().getFilesList());
+            case RAISE_SPREAD_VERSION -> spreadVersion = Math.max(spreadVersion, command.getRaiseSpreadVersion());
             case FORGET_NODE_ID -> nodes.forget(command.getForgetNodeId());
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
             case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList(), rules);
@@ -264,6 +271,7 @@ public final class ControlState {
                 .setClusterId(clusterId)
                 .setNextId(nextId())
                 .setClock(clock)
+                .setSpreadVersion(spreadVersion)
                 .setCatalog(catalog().state())
                 .addAllNodes(nodes.all())
                 .addAllTables(directory.save());
@@ -283,6 +291,7 @@ public final class ControlState {
         requireFormat(snapshot.getFormatVersion(), SNAPSHOT_FORMAT);
         clusterId = snapshot.getClusterId();
         clock = snapshot.getClock();
+        spreadVersion = snapshot.getSpreadVersion();
         catalog.restore(snapshot.getCatalog(), snapshot.getNextId());
         nodes.restore(snapshot.getNodesList());
         directory.restore(snapshot.getTablesList());
