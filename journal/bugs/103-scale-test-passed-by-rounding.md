@@ -4,8 +4,8 @@
 
 **Cause.** The limit had no reason, and the figure mixed two things: what timers send, which is fixed, and reports of lineages, which depend on the servers that the clients happened to write to.
 
-**Fix.** Each has its own limit. The timers' is the sum of their rates, 5.6, and they measure 5.40. The rest measures 0.35, and may be 0.6. Together that allows 0.2 more than before, which is
-for the new [check of leaders](19-dead-history-feeds-the-sample.md). A new call as rare as every 10 s now fails the test, and its comment says what each part is.
+**Fix.** The timers have a limit of their own: the sum of their rates, 5.6, with the new [check of leaders](19-dead-history-feeds-the-sample.md). They measured 5.40, and the rest 0.35.
+The total must still be under 6. A limit of 0.6 for the rest alone was tried first, and an independent tester (a model) showed that it let 6.2 pass.
 
 A first guess of 5.2 for the timers forgot the catalog's long poll, and had the arbiter's rate wrong.
 

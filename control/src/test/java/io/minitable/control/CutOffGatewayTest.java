@@ -109,6 +109,13 @@ class CutOffGatewayTest {
     }
 
     @Test
+    void aRenameOfNothingWaitsForNoGateway() {
+        cutOff("far", "t1", "t2");
+
+        cluster.assertRefused(client.rename("missing", "pages"), SqlState.UNDEFINED_TABLE);
+    }
+
+    @Test
     void aDrainedOneNeedsTheControllers() {
         cluster.await(client.drainNode("far"));
         cluster.runSeconds(2);

@@ -80,10 +80,12 @@ final class CatalogOperations {
             var _ = Messages.schema(change.getAlterTable().getAfter());
             requireWitness(change.getAlterTable().getTable());
         }
-        if (CatalogWaits.freesName(change)) {
+        boolean renamesNothing =
+                change.hasRename() && !isInUse(change.getRename().getName());
+        if (CatalogWaits.freesName(change) && !renamesNothing) {
             requireGatewaysUp();
         }
-        if (redefines(change)) {
+        if (redefines(change) && !renamesNothing) {
             requireInTouch(requestId);
         }
         takenName(change).ifPresent(name -> requireOutOfUse(requestId, name));
@@ -130,10 +132,14 @@ final class CatalogOperations {
         };
     }
 
+    private boolean isInUse(String name) {
+        Catalog catalog = term.state().catalog();
+        return catalog.table(name).isPresent() || catalog.views().named(name).isPresent();
+    }
+
     /** Nobody may still be able to write to what the name used to mean. */
     private void requireOutOfUse(long requestId, String name) {
-        Catalog catalog = term.state().catalog();
-        if (catalog.table(name).isPresent() || catalog.views().named(name).isPresent()) {
+        if (isInUse(name)) {
             return;
         }
         term.directory()

@@ -25,7 +25,9 @@ class ScaleRunTest {
         assertThat(large.loads().get(NodeRole.TABLET))
                 .allSatisfy(load -> assertThat(load.peers()).isLessThan(16));
         assertThat((routineMessages(large) - routineMessages(small)) / 30).isLessThan(ROUTINE_MESSAGES);
-        assertThat((messagesForWrites(large) - messagesForWrites(small)) / 30).isLessThan(0.6);
+        double forEachAddedServer =
+                3 * (meanMessages(large, NodeRole.CONTROLLER) - meanMessages(small, NodeRole.CONTROLLER)) / 30;
+        assertThat(forEachAddedServer).isLessThan(6);
     }
 
     private static double routineMessages(Phase phase) {
