@@ -15,6 +15,9 @@ the age are filled in then too.
 **A `Bind` that is executed much later** does not have the fault: a portal's query is opened by its first `Execute`. With 4 s between them and a limit of 2 s,
 a real gateway gave a fresh answer, with the row that was written in between.
 
+**A fault of that fix.** A plain read was judged twice too, so one that crossed the limit in between got two notices, fresh and then stale. `PromisesTest` found it.
+Its notice is now sent after the last judgement (`AnswerAgeTest.aPlainReadHasOneNoticeWithTheAgeAtWhichItIsSent`).
+
 **Cost.** A cursor that is first fetched after the limit is now refused.
 
 **Left.** Later pages are not judged, since a cursor may be read slowly. A `MOVE` counts as the first page.

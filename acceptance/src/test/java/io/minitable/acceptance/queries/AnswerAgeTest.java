@@ -75,6 +75,17 @@ class AnswerAgeTest {
         }
     }
 
+    /** A plain read that is judged twice could be noticed as fresh, and then again as stale. */
+    @Test
+    void aPlainReadHasOneNoticeWithTheAgeAtWhichItIsSent() throws SQLException {
+        try (Analyst analyst = analyst("mark")) {
+            for (int read = 0; read < 100; read++) {
+                long shown = analyst.number("SELECT minitable_age_ms(), count(*) FROM aging");
+                assertThat(analyst.notices()).singleElement().asString().contains("age_ms=" + shown + " ");
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -60,6 +60,7 @@ final class CursorCommands {
             }
             Portal cursor =
                     new Portal(declare.query(), parameters, declare.binary() ? Formats.BINARY : Formats.TEXT, null);
+            cursor.markDeclared();
             portals.add(declare.name(), cursor, declare.hold(), ASSUMED_TEXT_LENGTH);
             dispatcher.run(cursor, () -> {});
             return Result.done("DECLARE CURSOR");

@@ -120,6 +120,9 @@ final class Dispatcher {
                 if (!portal.hasStarted()) {
                     services.meters().statements().increment();
                     withCurrentCatalog(statement, portal.cancellation(), context -> {
+                        if (portal.isDeclared()) {
+                            context.putOffRows();
+                        }
                         portal.start(plan(statement, portal.parameters(), context));
                         return portal;
                     });

@@ -23,6 +23,7 @@ final class Portal implements AutoCloseable {
     private @Nullable Result result;
     private @Nullable Object @Nullable [] current;
     private boolean closed;
+    private boolean isDeclared;
 
     /** With {@code prepared}, the columns are known already and must stay as they are. */
     Portal(@Nullable Statement statement, Parameters parameters, Formats formats, @Nullable Prepared prepared) {
@@ -63,6 +64,15 @@ final class Portal implements AutoCloseable {
     @Nullable
     List<Table.Field> columns() {
         return columns;
+    }
+
+    /** Makes it a cursor, which starts at {@code DECLARE} and sends no row until a later statement asks. */
+    void markDeclared() {
+        isDeclared = true;
+    }
+
+    boolean isDeclared() {
+        return isDeclared;
     }
 
     boolean hasStarted() {

@@ -47,6 +47,7 @@ public final class StatementContext {
     private final Namespace namespace;
     private final Cancellation cancellation;
     private boolean repeatable = true;
+    private boolean areRowsPutOff;
     private @Nullable BlockSnapshot ownSnapshot;
     private @Nullable WatermarkPin ownPin;
 
@@ -81,6 +82,11 @@ public final class StatementContext {
 
     public void markUnrepeatable() {
         repeatable = false;
+    }
+
+    /** For a cursor, whose answer is judged again when its first row is taken. */
+    public void putOffRows() {
+        areRowsPutOff = true;
     }
 
     public void markWritten() {
@@ -202,6 +208,9 @@ public final class StatementContext {
         if (result.watermark().isEmpty()) {
             // A listing first meets its tablets here, while the statement can still start over with a newer catalog.
             rows = rows.readAhead();
+        } else if (!areRowsPutOff) {
+            // That judges the answer for the last time, so that the one notice below is true of it.
+            rows = Rows.of(result::next, result::close).readAhead();
         }
         result.notices().forEach(this::send);
         result.watermark()

@@ -135,8 +135,8 @@ final class Answer implements QueryResult {
         Freshness freshness = age.whenSent();
         ageColumns = age.columnsAt(freshness);
         age = null;
-        return Optional.of(freshness.notice(query.origins().largestRate()))
-                .filter(_ -> freshness.isStale() && !isMarkedStale);
+        notices.set(0, freshness.notice(query.origins().largestRate()));
+        return Optional.of(notices.getFirst()).filter(_ -> freshness.isStale() && !isMarkedStale);
     }
 
     @Override
@@ -146,7 +146,7 @@ final class Answer implements QueryResult {
 
     @Override
     public @Nullable Object @Nullable [] next() {
-        release().ifPresent(notices::add);
+        var _ = release();
         var row = ahead.isEmpty() ? compute() : ahead.remove();
         if (row == null) {
             return null;
