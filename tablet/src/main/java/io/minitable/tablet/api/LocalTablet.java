@@ -36,7 +36,7 @@ public interface LocalTablet {
     /** The clock by which its timestamps up to {@link #last} have an age. */
     ClockEra era();
 
-    /** The timestamp of the latest entry with writes that this process has applied, or 0. */
+    /** The timestamp of the latest entry that this process has applied and that changed a row, or 0. */
     long lastWrite();
 
     /**

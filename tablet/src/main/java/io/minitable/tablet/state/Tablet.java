@@ -162,7 +162,7 @@ public final class Tablet {
         long next = Math.max(writes.last(), Overrun.fixedBy(command));
         era = Overrun.eraAfter(era, command, last, next);
         last = next;
-        lastWrite = command.getWritesCount() > 0 ? last : lastWrite;
+        lastWrite = writes.changes().isEmpty() ? lastWrite : last;
         boolean firstWritten = writes.isWritten() && !record.getWritten();
         if (firstWritten) {
             record = record.toBuilder().setWritten(true).setWrittenSince(last).build();
