@@ -19,7 +19,7 @@
 ## Biased queries over groups: open
 
 The manual gave 3.8%, which was measured on shapes that the rules had been tuned to. It now gives the figure for six new shapes: a bell, three tiers, a daily wave, a shallow Zipf law, two levels and uniform sizes.
-These are 60 queries on each, on 12 samples, with seed 41.
+These are 60 queries on each, on 12 samples, with seed 41. Seed 43 had 56 of 468 biased ones answered (12.0%) and 35 of 972 safe ones refused, so the manual gives both seeds together: 8.3% and 5.2%.
 
 | rule | biased answered, of 552 | safe refused, of 1,056 |
 | --- | --- | --- |
