@@ -1,0 +1,94 @@
+package io.minitable.tablet;
+
+import static io.minitable.tablet.Requests.TABLET;
+import static io.minitable.tablet.Requests.puts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.protocol.SealTabletRequest;
+import io.minitable.protocol.TransferLeaderRequest;
+import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.tablet.VirtualServers.Server;
+import io.minitable.tablet.api.LocalTablet;
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
+import io.minitable.testing.KnownBug;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FullDisksTest {
+    private static final Span CHANGES = new Span(Space.CHANGES, new byte[0], new byte[] {-1});
+
+    @Test
+    @KnownBug(
+            value = "a nearly full server takes the lead, and then neither serves nor hands over",
+            failsWith = "a server leads the tablet")
+    void aTabletIsServedAfterANearlyFullServerWasOfferedTheLead() {
+        VirtualServers cluster = new VirtualServers(Map.of("tablet.write_buffer_bytes", "128MB"));
+        cluster.write(puts(0, 10, "a"));
+        Server nearlyFull = cluster.follower(0);
+        cluster.awaitSameRows(0, nearlyFull);
+        nearlyFull.log.setFreeBytes(200L << 20);
+        nearlyFull.memory().setFreeBytes(200L << 20);
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        var _ = cluster.send(
+                cluster.leader(0),
+                TabletAdminMethods.TRANSFER_LEADER,
+                TransferLeaderRequest.newBuilder()
+                        .setTabletId(TABLET)
+                        .setTo(nearlyFull.node())
+                        .build());
+        cluster.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.servers.stream().anyMatch(server -> server.holds(0, LocalTablet::leading)))
+                .as("a server leads the tablet")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug(
+            value = "deletes of sampled rows use up the reserve, and then no entry is applied",
+            failsWith = "the seal that a drop needs")
+    void aTableCanBeDroppedAfterDeletesOnFullDisks() {
+        VirtualServers cluster = new VirtualServers(Map.of("tablet.reserved_disk_bytes", "1MB"));
+        for (int from = 0; from < 800; from += 100) {
+            cluster.write(puts(from, from + 100, "x".repeat(1000)));
+        }
+        cluster.sampleEverything();
+
+        // Only the change log takes room here. Deleted rows give none back before a compaction.
+        Runnable chargeDisks = () -> {
+            cluster.world.runFor(Duration.ofSeconds(2));
+            cluster.servers.forEach(
+                    server -> server.memory().setFreeBytes(1_000_000 - server.store.approximateBytes(CHANGES)));
+            cluster.world.runFor(Duration.ofSeconds(1));
+        };
+        chargeDisks.run();
+        Server leader = cluster.leader(0);
+        for (int from = 0; from < 800; from += 100) {
+            CompletableFuture<?> deleted = cluster.send(
+                    leader,
+                    TabletMethods.WRITE,
+                    cluster.next(LongStream.range(from, from + 100)
+                            .mapToObj(Requests::delete)
+                            .toList()));
+            chargeDisks.run();
+            if (deleted.state() != Future.State.SUCCESS) {
+                assertThat(from).as("rows deleted while there was room").isPositive();
+                break;
+            }
+        }
+
+        CompletableFuture<?> sealed = cluster.send(
+                leader,
+                TabletAdminMethods.SEAL,
+                SealTabletRequest.newBuilder().setTabletId(TABLET).build());
+        cluster.until(sealed::isDone);
+        assertThat(sealed.state()).as("the seal that a drop needs").isEqualTo(Future.State.SUCCESS);
+    }
+}
