@@ -21,4 +21,4 @@ gateway. Below 100%, a query with probes reads its copies as well as the shared 
 **Left.** Below 100%, two uses stay apart if one reads a dimension whole and the other its sample, or if both ask for `minitable_low` or
 `minitable_high`. A shared table is computed even if only a branch of `CASE` that no row takes uses it, so its errors are the query's.
 
-**Test.** `SameAsPostgresTest.theUsesOfACommonTableAgree`.
+**Test.** `SameAsPostgresTest.theUsesOfACommonTableAgree`. `SampledCommonTableTest.usesWithBoundsAgree` is expected to fail, and shows two uses that ask for bounds.
