@@ -8,6 +8,7 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.digits.LostScales;
 import io.minitable.sql.fetch.BlockSnapshot;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.CommonUse;
@@ -61,6 +62,13 @@ final class Subqueries implements AutoCloseable {
             expressions.add(expression);
             return expression;
         });
+        List<Scalar> withSubqueries = expressions.stream()
+                .filter(expression -> Scalars.contains(expression, Subquery.class::isInstance))
+                .toList();
+        if (!withSubqueries.isEmpty()) {
+            // A subquery's result no longer shows that its scales were mixed.
+            LostScales.check(select(write.target(), withSubqueries), write.variables());
+        }
         if (expressions.stream().anyMatch(Subqueries::readsTable)) {
             Relation rows = switch (write.action()) {
                 case BoundWrite.Insert insert -> insert.source();

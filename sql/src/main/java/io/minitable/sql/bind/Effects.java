@@ -3,6 +3,7 @@ package io.minitable.sql.bind;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Expression.Call;
+import io.minitable.sql.syntax.Expression.LiteralKind;
 import io.minitable.sql.syntax.FromItem;
 import io.minitable.sql.syntax.Query;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** {@code set_config} runs while its statement is bound, so it is allowed only where the statement is sure to reach it. */
 final class Effects {
@@ -19,15 +21,31 @@ final class Effects {
     /** For a query that will be run. */
     void allowIn(Query query) {
         if (!(query.body() instanceof Query.Select select)
-                || query.limit() != null
+                || !isAbsentOr(query.limit(), LiteralKind.NUMBER, "[1-9][0-9]*")
                 || query.offset() != null
                 || select.having() != null) {
             return;
         }
-        if (select.from().isEmpty()
-                ? select.where() == null
-                : select.from().stream().allMatch(Effects::isOfSettings)) {
+        boolean keepsAll = isAbsentOr(select.where(), LiteralKind.BOOLEAN, "true");
+        if (select.from().isEmpty() ? keepsAll : select.from().stream().allMatch(Effects::isOfSettings)) {
             select.items().forEach(item -> allowIn(item.value()));
+        } else if (keepsAll && select.from().size() == 1) {
+            allowIn(select.from().getFirst());
+        }
+    }
+
+    private static boolean isAbsentOr(@Nullable Expression clause, LiteralKind kind, String pattern) {
+        return clause == null
+                || (clause instanceof Expression.Literal literal
+                        && literal.kind() == kind
+                        && literal.text().matches(pattern));
+    }
+
+    private void allowIn(FromItem item) {
+        if (item instanceof FromItem.Aliased aliased) {
+            allowIn(aliased.item());
+        } else if (item instanceof FromItem.FunctionRows function) {
+            allowIn(function.call());
         }
     }
 

@@ -25,8 +25,9 @@ import java.util.stream.Stream;
  * Refuses text that would have other trailing zeros than PostgreSQL's. Where numerics of mixed scales go through an array,
  * a percentile or the like, no recipe follows them, and all get the largest scale. As numbers they are still right.
  */
-final class LostScales {
+public final class LostScales {
     private static final Set<String> PICKING = Set.of("percentile_disc", "mode", "any_value");
+    private static final Set<String> JOINING = Set.of("||", "array_append", "array_prepend", "array_cat");
     private static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "sign", "trim_scale");
 
     private final Variables variables;
@@ -36,7 +37,7 @@ final class LostScales {
         this.variables = variables;
     }
 
-    static void check(Relation query, Variables variables) {
+    public static void check(Relation query, Variables variables) {
         var scales = new LostScales(variables);
         Relation _ = Trees.rewrite(query, operator -> {
             scales.follow(operator);
@@ -109,6 +110,8 @@ final class LostScales {
             }
             case Scalar.Window window -> isLost(window.function(), rows);
             case Call call when ROUNDING.contains(call.name()) -> false;
+            case Call call
+            when JOINING.contains(call.name()) && call.arguments().stream().anyMatch(LostScales::isWidenedArray) -> true;
             case Call series
             when series.name().equals("generate_series") -> {
                 Scalar start = series.arguments().getFirst();
@@ -120,6 +123,14 @@ final class LostScales {
                         .anyMatch(child -> isLost(child, rows) || (mixes && isMixed(child, rows)));
             }
         };
+    }
+
+    private static boolean isWidenedArray(Scalar value) {
+        return value instanceof Scalar.Cast(Scalar given, SqlType type)
+                && given.type().is(PgType.NUMERIC_ARRAY)
+                && type.is(PgType.NUMERIC_ARRAY)
+                && given.type().element().isFixedNumeric()
+                && given.type().element().scale() < type.element().scale();
     }
 
     private boolean isMixed(Scalar value, Relation rows) {

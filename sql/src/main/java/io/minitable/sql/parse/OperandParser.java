@@ -146,14 +146,15 @@ final class OperandParser {
             return new Cast(value, type);
         }
         String unit = tokens.next().text();
+        String amount = unit.equals("second") ? " *[-+]?[0-9.]+ *" : " *[-+]?[0-9]+ *";
         if (tokens.atAny("to", "(")
                 || !(value instanceof Literal(LiteralKind kind, String text)
                         && kind == LiteralKind.STRING
-                        && text.matches(unit.equals("second") ? " *[-+]?[0-9.]+ *" : " *[-+]?[0-9]+ *"))) {
+                        && text.matches(amount + "(" + unit + "s? *)?"))) {
             throw Errors.unsupported(
                     "this interval qualifier", "Put the units in the string: interval '1 day 2 hours'.");
         }
-        return new Cast(Literal.string(text + " " + unit), type);
+        return new Cast(Literal.string(text.contains(unit) ? text : text + " " + unit), type);
     }
 
     private Expression named() {
