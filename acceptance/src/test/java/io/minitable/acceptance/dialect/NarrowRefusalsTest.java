@@ -38,10 +38,7 @@ class NarrowRefusalsTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = ';',
-            quoteCharacter = '"',
-            textBlock = """
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
                     UPDATE narrow SET s = (SELECT ARRAY[n, n] FROM narrow WHERE id = 1)::text WHERE id = 2 RETURNING s; {1.25,1.25}
                     SELECT (na || n)::text FROM narrow WHERE id = 1; {1.50,1.25}
                     SELECT na::numeric(10,3)[]::text FROM narrow WHERE id = 1; {1.500}

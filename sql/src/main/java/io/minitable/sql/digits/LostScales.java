@@ -111,7 +111,8 @@ public final class LostScales {
             case Scalar.Window window -> isLost(window.function(), rows);
             case Call call when ROUNDING.contains(call.name()) -> false;
             case Call call
-            when JOINING.contains(call.name()) && call.arguments().stream().anyMatch(LostScales::isWidenedArray) -> true;
+            when JOINING.contains(call.name()) && call.arguments().stream().anyMatch(LostScales::isWidenedArray) ->
+                true;
             case Call series
             when series.name().equals("generate_series") -> {
                 Scalar start = series.arguments().getFirst();
