@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Cursors and prepared statements as SQL names them. They share their names with the protocol's own. */
 final class CursorCommands {
-    /** What a statement made by PREPARE or DECLARE counts for, since the length of its text is not kept. */
-    private static final int ASSUMED_TEXT_LENGTH = 4096;
+    /** The least that a statement made by PREPARE counts for, in characters, and a cursor, in bytes. */
+    private static final int MIN_SIZE = 4096;
 
     private final Dispatcher dispatcher;
     private final Portals portals;
@@ -61,7 +61,8 @@ final class CursorCommands {
             Portal cursor =
                     new Portal(declare.query(), parameters, declare.binary() ? Formats.BINARY : Formats.TEXT, null);
             cursor.markDeclared();
-            portals.add(declare.name(), cursor, declare.hold(), ASSUMED_TEXT_LENGTH);
+            long sizeBytes = Math.max(MIN_SIZE, PreparedStatements.BYTES_PER_CHARACTER * declare.textLength());
+            portals.add(declare.name(), cursor, declare.hold(), sizeBytes);
             dispatcher.run(cursor, () -> {});
             return Result.done("DECLARE CURSOR");
         });
@@ -115,9 +116,10 @@ final class CursorCommands {
         List<PgType> declared = prepare.parameterTypes().stream()
                 .map(name -> Binder.sqlType(name).kind())
                 .toList();
+        int textLength = Math.max(MIN_SIZE, prepare.textLength());
         prepared.add(
                 prepare.name(),
-                dispatcher.prepare(prepare.statement(), declared, "EXECUTE " + prepare.name(), ASSUMED_TEXT_LENGTH));
+                dispatcher.prepare(prepare.statement(), declared, "EXECUTE " + prepare.name(), textLength));
     }
 
     private Plan execute(Statement.Execute execute, Parameters parameters, StatementContext context) {

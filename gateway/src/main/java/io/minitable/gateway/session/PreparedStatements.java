@@ -14,7 +14,7 @@ final class PreparedStatements {
     private static final int MAX_STATEMENTS = 10_000;
 
     /** About what a syntax tree takes. */
-    private static final long BYTES_PER_CHARACTER = 16;
+    static final long BYTES_PER_CHARACTER = 16;
 
     private final Map<String, Prepared> byName = new HashMap<>();
     private final MemoryBudget memory;

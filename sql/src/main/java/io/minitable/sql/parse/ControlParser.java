@@ -117,7 +117,9 @@ final class ControlParser {
         }
         boolean hold = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
         tokens.expect("for");
-        return new DeclareCursor(name, binary, hold, queries.query());
+        int start = tokens.position();
+        var query = queries.query();
+        return new DeclareCursor(name, binary, hold, query, tokens.position() - start);
     }
 
     Control fetch(boolean move) {

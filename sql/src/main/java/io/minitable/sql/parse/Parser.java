@@ -210,7 +210,9 @@ public final class Parser {
         String name = tokens.identifier();
         List<TypeName> types = tokens.at("(") ? tokens.parenthesizedList(() -> TypeParser.parse(tokens)) : List.of();
         tokens.expect("as");
-        return new Prepare(name, types, plannable());
+        int start = tokens.position();
+        Statement statement = plannable();
+        return new Prepare(name, types, statement, tokens.position() - start);
     }
 
     private Statement plannable() {

@@ -192,6 +192,11 @@ final class Tokens {
         return at("(") ? parenthesizedList(this::identifier) : List.of();
     }
 
+    /** How many characters have been parsed. */
+    int position() {
+        return takenUntil;
+    }
+
     /** The text that a rule takes, as it was written. */
     String textOf(Supplier<?> rule) {
         int start = peek().start();

@@ -174,14 +174,15 @@ public sealed interface Statement
 
     record RollbackToSavepoint(String name) implements Control {}
 
-    record Prepare(String name, List<TypeName> parameterTypes, Statement statement) implements Control {}
+    record Prepare(String name, List<TypeName> parameterTypes, Statement statement, int textLength)
+            implements Control {}
 
     record Execute(String name, List<Expression> arguments) implements Control {}
 
     /** A null name stands for {@code ALL}, here and in {@link CloseCursor}. */
     record Deallocate(@Nullable String name) implements Control {}
 
-    record DeclareCursor(String name, boolean binary, boolean hold, Query query) implements Control {}
+    record DeclareCursor(String name, boolean binary, boolean hold, Query query, int textLength) implements Control {}
 
     /** Forward only; {@code ALL} is {@link Long#MAX_VALUE}. {@code MOVE} skips the rows. */
     record Fetch(String cursor, long rows, boolean move) implements Control {}
