@@ -55,16 +55,17 @@ class RepeatableBlocksTest {
 
     @Test
     void aTableThatHasLostItsSampleIsNotReadFromTheSourceInstead() throws SQLException {
-        cluster.execute("CREATE TABLE unsampled (id integer PRIMARY KEY)");
-        cluster.createSamples("unsampled", "1%", "100%");
+        cluster.execute("CREATE TABLE losing_sample (id integer PRIMARY KEY)");
+        cluster.createSamples("losing_sample", "1%", "100%");
         try (Sql block = Sql.connect(0)) {
             block.run("SET minitable.sample = '100%'; SET minitable.max_staleness = '1h'");
             block.run(BEGIN);
-            assertThat(block.rows("SELECT count(*) FROM unsampled")).isEqualTo("0");
-            cluster.execute("INSERT INTO unsampled VALUES (1)", "CALL minitable.drop_sample('unsampled', '1%')");
-            assertThat(block.rows("SELECT count(*) FROM unsampled")).isEqualTo("0");
-            cluster.execute("CALL minitable.drop_sample('unsampled', '100%')");
-            block.refuses("40001", "SELECT count(*) FROM unsampled");
+            assertThat(block.rows("SELECT count(*) FROM losing_sample")).isEqualTo("0");
+            cluster.execute(
+                    "INSERT INTO losing_sample VALUES (1)", "CALL minitable.drop_sample('losing_sample', '1%')");
+            assertThat(block.rows("SELECT count(*) FROM losing_sample")).isEqualTo("0");
+            cluster.execute("CALL minitable.drop_sample('losing_sample', '100%')");
+            block.refuses("40001", "SELECT count(*) FROM losing_sample");
         }
     }
 
