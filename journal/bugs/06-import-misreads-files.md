@@ -17,7 +17,11 @@
 **What was rejected.** Stopping at every line of a row's width would refuse a spreadsheet's padded titles, which the manual says need no option. Taking a quoted `"NA"`
 always for text, as `COPY` does, would store `NA` from files that quote everything. So it is text only if the file also has the word bare.
 
-**What is left.** A row above the header is still skipped if only one of its values is filled, and that has a space or a blank line below it. It is
+**Faults of the fix,** which an independent tester (a model) found. A full row above the header was dropped if it had a word for a number or began like a label, where it used to be
+refused. Such a line is a row again. And a quoted value that ended in a line break was taken for joined rows; that now takes two lines.
+
+**What is left.** Stray quotes still join rows if one of the lines has a space after a comma. A last row such as `Total Recall`, titles such as `Report,,`, and a gzipped file that is padded with zeros are refused.
+ A row above the header is still skipped if only one of its values is filled, and that has a space or a blank line below it. It is
 byte for byte what a spreadsheet writes for a title, so nothing can tell them apart.
 
 **Cost.** Some files that loaded now stop, and name their option. Each word of `--null` costs up to two more passes over a delimited file; not timed.

@@ -13,6 +13,9 @@ When an old replica returns, the writes that it has and the table lacks are list
 
 **Cost.** After the loss of machines that ran gateways too, one `drain_node` for each comes before the force. A listed loss may include writes that were never acknowledged, since a replica cannot know.
 
+**A fault of the fix,** which an independent tester (a model) found. With both roles on each of three machines, the force asked for a drain that was refused, so the tablet could not be forced at all.
+Such gateways no longer hold a force up (`OneHistoryTest.aTabletCanBeForcedWhenItsLostServersWereGatewaysToo`). For them the first fault is back, and only the notice names them.
+
 **Left.** The controllers do not know Java clients, so one that is cut off with the old replicas is still served. So is a gateway that was drained but not stopped. By the argument above no fix exists for those. Their writes are kept and listed; their reads can be old.
 
 **Test.** `ForceLossesTest`. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused.

@@ -3,6 +3,7 @@ package io.minitable.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.core.Column;
@@ -46,6 +47,7 @@ final class VirtualCluster {
     /** A node's disk, and the process that now runs on it. */
     final class Node {
         final NodeRole role;
+        private final NodeRole[] otherRoles;
         NodeMemory.OnHeap memory = new NodeMemory.OnHeap();
         MemoryDisk disk = new MemoryDisk();
         Duration dateError = Duration.ZERO;
@@ -53,15 +55,16 @@ final class VirtualCluster {
         NodeAgent agent;
         Role controller;
 
-        Node(String name, NodeRole role) {
+        Node(String name, NodeRole role, NodeRole... otherRoles) {
             this.role = role;
+            this.otherRoles = otherRoles;
             run(world.start(name, new Settings(settings)));
         }
 
         private void run(VirtualProcess started) {
             process = started;
             process.setWallClockError(dateError);
-            agent = NodeAgent.start(process, CONTROLLERS, List.of(role), memory);
+            agent = NodeAgent.start(process, CONTROLLERS, Lists.asList(role, otherRoles), memory);
             if (role == NodeRole.CONTROLLER) {
                 controller = ControllerRole.start(process, agent, disk);
             } else if (role == NodeRole.TABLET) {
@@ -92,8 +95,8 @@ final class VirtualCluster {
     }
 
     /** Starts a node with an empty disk. */
-    Node start(String name, NodeRole role) {
-        Node node = new Node(name, role);
+    Node start(String name, NodeRole role, NodeRole... otherRoles) {
+        Node node = new Node(name, role, otherRoles);
         nodes.put(name, node);
         return node;
     }

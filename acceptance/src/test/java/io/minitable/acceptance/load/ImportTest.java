@@ -234,7 +234,8 @@ class ImportTest {
             f.csv   | url,page_title,"a, b"/a, x ,1      | --skip-unknown-columns | page_title | ` x `
             f.csv   | url,page_title/a,"Hi/thanks, Ada"  | ``                  | page_title | Hi/thanks, Ada
             f.csv   | score,url/1,"Hi/thanks,Ada"        | ``                  | url        | Hi/thanks,Ada
-            f.csv   | All pages,/Made:,today/url,score/a,1 | ``                | url        | a
+            f.csv   | All pages,/Made:,today/,/url,score/a,1 | ``                | url        | a
+            f.csv   | url,page_title/a,"Home/"           | ``                  | url        | a
             f.csv   | Pages,/,/url,score/a,1             | ``                  | url        | a
             f.csv   | All pages//url/a                   | ``                  | url        | a
             f.json  | [{"url":["a"]}]                    | ``                  | url        | ["a"]
@@ -324,6 +325,8 @@ class ImportTest {
                         "line 1: it looks like a row"),
                 file("sorted, with only keys", "f.csv", "a,,,\n" + HEADER + "z,t,1,\n", "line 1: it looks like a row"),
                 file("joined with a blank line", "f.csv", "c,t,1,\n\n" + CSV, "line 1: it looks like a row"),
+                file("sorted, with a bad number", "f.csv", "a,t,n/a,\n" + HEADER, "line 1: it looks like a row"),
+                file("sorted, with a key like a label", "f.csv", "Re:,t,5,\n" + HEADER, "line 1: it looks like a row"),
                 file("a sorted list", "f.csv", "a\nb\nurl\nz\n", "line 1: it looks like a row"),
                 file("two lists joined", "f.csv", "url\na\nurl\nb\n", "line 3: it repeats the header"),
                 file("named totals", "f.csv", CSV + "Total score,,1234.5,\n", "the last row looks like totals"),

@@ -98,7 +98,8 @@ final class Lookalikes {
 
     private void checkLineBreaks(List<? extends @Nullable String> row) {
         String text = row.stream().map(value -> Objects.toString(value, "")).collect(joining(delimiter));
-        if (text.lines().filter(line -> !line.isEmpty()).allMatch(this::looksLikeRow)) {
+        List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
+        if (lines.size() > 1 && lines.stream().allMatch(this::looksLikeRow)) {
             throw RowSource.badFile(
                     place.get(),
                     "a quotation mark here joins lines that each look like a row",

@@ -14,9 +14,11 @@ final class Titles {
         for (int i = 0; i < lines.size(); i++) {
             List<String> values = lines.get(i);
             boolean isSetOff = lines.stream().skip(i + 1L).anyMatch(below -> filled(below) == 0);
-            if (filled(values) > 0
-                    && shape.fits(values)
-                    && !readsAsTitle(values, shape.names().size(), isSetOff)) {
+            int columns = shape.names().size();
+            // A row may have a bad value, or start like a label.
+            boolean isFull = values.size() >= columns && filled(values) > Math.max(1, columns / 2);
+            if ((isFull && !isSetOff)
+                    || (filled(values) > 0 && shape.fits(values) && !readsAsTitle(values, columns, isSetOff))) {
                 throw RowSource.badFile(
                         "line " + (firstLine + i),
                         "it looks like a row, but the header is below it",

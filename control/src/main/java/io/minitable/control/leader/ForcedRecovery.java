@@ -242,6 +242,9 @@ final class ForcedRecovery {
         }
         List<String> gateways = nodes.servers(NodeRole.GATEWAY).stream()
                 .filter(gateway -> !gateway.up() && !gateway.draining())
+                // A tablet server cannot be drained while too few are left, and the force itself says that it is lost.
+                .filter(gateway ->
+                        nodes.servers(NodeRole.TABLET).stream().noneMatch(server -> server.id() == gateway.id()))
                 .flatMap(gateway -> TabletChanges.names(nodes.refs(List.of(gateway.id()))).stream())
                 .toList();
         if (!gateways.isEmpty()
