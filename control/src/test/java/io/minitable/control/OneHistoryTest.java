@@ -200,7 +200,8 @@ class OneHistoryTest {
         List.of("t2", "t3").forEach(name -> small.node(name).crash());
         small.runSeconds(20);
 
-        assertThat(small.await(small.client.forceTablet(tabletId, false))).containsPattern("have not been told: t[23], t[23]");
+        assertThat(small.await(small.client.forceTablet(tabletId, false)))
+                .containsPattern("have not been told: t[23], t[23]");
     }
 
     @Test
