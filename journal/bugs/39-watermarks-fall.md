@@ -1,6 +1,6 @@
 # Watermarks fell after the controllers were restored
 
-**Found by** an independent check (a model) in an earlier round, after which the manual allowed it. An independent tester (a model) showed it again on real processes.
+**Found by** an earlier independent check (a model), after which the manual allowed it. An independent tester (a model) showed it again on real processes.
 
 **How it showed.** All controllers came back from copies a few seconds old, while a table's tablet had no majority. With `on_stale = 'mark'`, ten of ten
 reads gave a watermark 3.8 s below one that had already been returned, and lacked rows that it had shown.
