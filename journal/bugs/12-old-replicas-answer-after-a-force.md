@@ -14,8 +14,12 @@ When an old replica returns, the writes that it has and the table lacks are list
 **Cost.** After the loss of machines that ran gateways too, one `drain_node` for each comes before the force. A listed loss may include writes that were never acknowledged, since a replica cannot know.
 
 **A fault of the fix,** which an independent tester (a model) found. With both roles on each of three machines, the force asked for a drain that was refused, so the tablet could not be forced at all.
-Such gateways no longer hold a force up (`OneHistoryTest.aTabletCanBeForcedWhenItsLostServersWereGatewaysToo`). For them the first fault is back, and only the notice names them.
+Letting such gateways pass brought the first fault back for them. Now `drain_node` on a silent gateway first records that it has stopped, and only then looks at its other roles.
+If those cannot move, it fails at once with `55000`, and says that the word counts. Forces and DDL go by that mark, and the node's next heartbeat clears it.
+
+Marking the node as draining lost: on its return it would hold no replicas, and three servers would be too few for a new table. Letting the drain succeed lost too, since an operator would then retire the last copies.
+The mark is a new command in the controllers' log.
 
 **Left.** The controllers do not know Java clients, so one that is cut off with the old replicas is still served. So is a gateway that was drained but not stopped. By the argument above no fix exists for those. Their writes are kept and listed; their reads can be old.
 
-**Test.** `ForceLossesTest`. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused.
+**Test.** `ForceLossesTest`, and `TwoRolesTest`, which replaces a test that demanded the force without the operator's word. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused.

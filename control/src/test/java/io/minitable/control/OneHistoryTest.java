@@ -192,19 +192,6 @@ class OneHistoryTest {
     }
 
     @Test
-    void aTabletCanBeForcedWhenItsLostServersWereGatewaysToo() {
-        VirtualCluster small = new VirtualCluster(1, 0);
-        List.of("t1", "t2", "t3").forEach(name -> small.start(name, NodeRole.TABLET, NodeRole.GATEWAY));
-        small.createTable("docs", 1);
-        long tabletId = small.tablets().getFirst().getRoute().getTabletId();
-        List.of("t2", "t3").forEach(name -> small.node(name).crash());
-        small.runSeconds(20);
-
-        assertThat(small.await(small.client.forceTablet(tabletId, false)))
-                .containsPattern("have not been told: t[23], t[23]");
-    }
-
-    @Test
     void aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers() {
         cluster.createTable("docs", 1);
         TabletListing tablet = cluster.tablets().getFirst();

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -16,5 +17,9 @@ final class ByRequest<V> {
             values.pollFirstEntry();
         }
         return value;
+    }
+
+    Collection<V> all() {
+        return values.values();
     }
 }

@@ -194,12 +194,9 @@ final class CatalogOperations {
         if (!nodes.hasHeardEveryone()) {
             throw term.tryAgain();
         }
-        List<Long> silent = usableServers(NodeRole.GATEWAY).stream()
-                .filter(gateway -> !gateway.up())
-                .map(Server::id)
-                .toList();
+        List<NodeRef> silent = nodes.unaccountedGateways();
         if (!silent.isEmpty()) {
-            String name = nodes.refs(silent).getFirst().getName();
+            String name = silent.getFirst().getName();
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "gateway \"" + name + "\" is down or cut off, and could go on using the old name",
                     "Bring it back, or make sure that it is stopped and pass it to minitable.drain_node.");

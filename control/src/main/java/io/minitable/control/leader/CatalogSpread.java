@@ -6,7 +6,6 @@ import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CatalogWitnesses;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.NodeDescription;
-import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TableDescriptor;
@@ -127,7 +126,11 @@ final class CatalogSpread {
     }
 
     boolean isDrained(long nodeId) {
-        return term.state().nodes().node(nodeId).filter(NodeRecord::getDraining).isPresent();
+        return term.state()
+                .nodes()
+                .node(nodeId)
+                .filter(NodeRegistry::isWrittenOff)
+                .isPresent();
     }
 
     /** The caller of a change reads the catalog itself, so a lone gateway does not count. */

@@ -109,7 +109,7 @@ final class CatalogWaits {
             return Operation.done(freesName && !behind.isEmpty() ? detail : "");
         }
         if (isWithin(PATIENCE, requestId)
-                && (!needsTheirWord || undrained.stream().anyMatch(nodes::isUp))) {
+                && (!needsTheirWord || undrained.stream().anyMatch(nodes::isHeard))) {
             return Operation.waiting(detail);
         }
         throw SqlState.OUTCOME_UNKNOWN.error(

@@ -2,12 +2,14 @@ package io.minitable.control.leader;
 
 import io.minitable.control.placement.Server;
 import io.minitable.control.state.NodeRegistry;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.TabletEntry;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +31,29 @@ final class Drains {
         this.belongings = new Belongings(term, tablets);
     }
 
-    /** Counts once a call, as a count visits every tablet and a drain takes many calls anyway. */
+    /**
+     * Draining a silent gateway is the operator's word that it has stopped. Forces and DDL wait for that, so it is recorded even if
+     * the node's other roles then keep it from being drained.
+     */
     CompletableFuture<Operation> drain(long requestId, String name, boolean begun) {
+        NodeRef node = NodeRegistry.refOf(term.state().nodes().requireNamed(name));
+        if (begun
+                || term.state().resultOf(requestId).isPresent()
+                || !nodes.unaccountedGateways().contains(node)) {
+            return advance(requestId, name, begun);
+        }
+        return term.log()
+                .propose(ControlCommand.newBuilder().setMarkStoppedNodeId(node.getId()))
+                .thenCompose(_ -> advance(requestId, name, false));
+    }
+
+    /** Counts once a call, as a count visits every tablet and a drain takes many calls anyway. */
+    private CompletableFuture<Operation> advance(long requestId, String name, boolean begun) {
         return Census.take(term, survey, tablets).thenCompose(census -> {
             NodeRecord node = term.state().nodes().requireNamed(name);
             long nodeId = NodeRegistry.refOf(node).getId();
             if (node.getDraining()) {
+                requireMajorities(node);
                 int left = census.inServiceOn(nodeId);
                 return left > 0 ? waiting(left + " replicas are still on " + name) : finish(node);
             }
@@ -53,7 +72,7 @@ final class Drains {
             drainProposed = true;
             return setDraining(requestId, nodeId, true)
                     .whenComplete((_, _) -> drainProposed = false)
-                    .thenCompose(_ -> drain(requestId, name, true));
+                    .thenCompose(_ -> advance(requestId, name, true));
         });
     }
 
@@ -97,12 +116,40 @@ final class Drains {
         return Operation.of(() -> Operation.waiting(reason));
     }
 
+    /** The force that such a tablet needs comes after this call, so waiting would never end. */
+    private void requireMajorities(NodeRecord node) {
+        if (!node.getStopped()) {
+            return;
+        }
+        long nodeId = NodeRegistry.refOf(node).getId();
+        List<TabletEntry> held = term.directory().tablets().stream()
+                .filter(entry -> TableLifecycle.isMember(entry.getTablet(), nodeId))
+                .toList();
+        CatalogSpread.withMajorityAmong(held, id -> !nodes.isUp(id)).ifPresent(tablet -> {
+            throw refusal(
+                    node,
+                    "most servers of its tablet " + tablet.getTabletId() + " are down",
+                    "Bring them back, or force the tablet. The node stays draining.");
+        });
+    }
+
+    private static MinitableException refusal(NodeRecord node, String reason, String hint) {
+        String name = NodeRegistry.refOf(node).getName();
+        return node.getStopped()
+                ? SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "node \"%s\" now counts as stopped, but cannot be drained: %s".formatted(name, reason),
+                        "Its gateway holds up no force or DDL any more. To finish the drain: " + hint)
+                : SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "cannot drain node \"%s\": %s".formatted(name, reason), hint);
+    }
+
     private void requireOtherControllers(NodeRecord node) {
         NodeRef leaving = NodeRegistry.refOf(node);
         long others = countOthers(leaving, NodeRole.CONTROLLER);
         if (belongings.mustYieldVote(node) && others < Belongings.CONTROLLERS) {
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "cannot drain node \"%s\": no controller is there to take its place".formatted(leaving.getName()),
+            throw refusal(
+                    node,
+                    "no controller is there to take its place",
                     "Add one, and restart every node with its address in --join in the place of this one's.");
         }
     }
@@ -131,9 +178,9 @@ final class Drains {
         long others = countOthers(leaving, role);
         if (mustMove && NodeRegistry.hasRole(node, role) && others < needed) {
             String kind = role.name().toLowerCase(Locale.ROOT);
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "cannot drain node \"%s\": its replicas need %d other %s servers, and there are %d"
-                            .formatted(leaving.getName(), needed, kind, others),
+            throw refusal(
+                    node,
+                    "its replicas need %d other %s servers, and there are %d".formatted(needed, kind, others),
                     "Add a " + kind + " server first.");
         }
     }

@@ -20,9 +20,7 @@ import io.minitable.rpc.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,11 +50,18 @@ final class ForcedRecovery {
     private final PlacementDriver placement;
     private final CatalogOperations catalog;
     private final TableLifecycle lifecycle;
-    private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+    private final ByRequest<Attempt> attempts = new ByRequest<>();
+
+    /** Forces are planned one at a time, since each changes which tablets the next must spare. */
+    private CompletableFuture<?> lastTurn = Futures.done();
 
     /** One request for one tablet. */
     private static final class Attempt {
-        final long requestId;
+        final long tabletId;
+
+        /** The request whose result answers it: its own, or that of another which gave the tablet up meanwhile. */
+        long requestId;
+
         final Deadline notBefore = new Deadline();
 
         /** A version of the catalog that tells of the force, or 0. */
@@ -66,7 +71,8 @@ final class ForcedRecovery {
         @Nullable
         MinitableException refusal;
 
-        Attempt(long requestId) {
+        Attempt(long requestId, long tabletId) {
+            this.tabletId = tabletId;
             this.requestId = requestId;
         }
     }
@@ -89,26 +95,45 @@ final class ForcedRecovery {
     }
 
     CompletableFuture<Operation> begin(long requestId, ForceRequest request) {
-        long tabletId = request.getTabletId();
-        if (term.state().resultOf(requestId).isPresent()) {
-            return Operation.of(progress(attempt(requestId, tabletId)));
+        Attempt attempt = attempts.of(requestId, () -> newAttempt(requestId, request.getTabletId()));
+        if (isDecided(attempt)) {
+            return Operation.of(progress(attempt));
         }
-        TabletEntry entry = term.directory().requireTablet(tabletId);
-        Attempt attempt = attempt(requestId, tabletId);
+        var _ = term.directory().requireTablet(attempt.tabletId);
         if (attempt.refusal != null) {
             throw attempt.refusal;
         }
         if (!attempt.notBefore.tryRenew(term.nowNanos(), PATIENCE)) {
             return Operation.of(progress(attempt));
         }
+        CompletableFuture<Void> turn = lastTurn.thenCompose(_ -> take(attempt, request.getAcceptEmpty()));
+        lastTurn = turn.exceptionallyCompose(_ -> Futures.done());
+        return turn.thenApply(_ -> progress(attempt));
+    }
+
+    private boolean isDecided(Attempt attempt) {
+        return term.state().resultOf(attempt.requestId).isPresent();
+    }
+
+    private CompletableFuture<Void> take(Attempt attempt, boolean acceptEmpty) {
+        if (isDecided(attempt)) {
+            return Futures.done();
+        }
+        if (attempt.refusal != null) {
+            throw attempt.refusal;
+        }
         return Futures.done()
-                .thenCompose(_ -> force(requestId, entry, request.getAcceptEmpty()))
+                .thenCompose(
+                        _ -> force(attempt.requestId, term.directory().requireTablet(attempt.tabletId), acceptEmpty))
                 .whenComplete((_, failure) -> {
                     if (failure != null && MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
                         attempt.refusal = MinitableException.from(failure);
                     }
                 })
-                .thenApply(_ -> progress(attempt));
+                .thenRun(() -> attempts.all().stream()
+                        .filter(other -> other.tabletId == attempt.tabletId && other.refusal == null)
+                        .filter(other -> !isDecided(other))
+                        .forEach(other -> other.requestId = attempt.requestId));
     }
 
     private CompletableFuture<ControlResult> force(long requestId, TabletEntry entry, boolean acceptEmpty) {
@@ -240,13 +265,7 @@ final class ForcedRecovery {
                     .filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
                     .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
         }
-        List<String> gateways = nodes.servers(NodeRole.GATEWAY).stream()
-                .filter(gateway -> !gateway.up() && !gateway.draining())
-                // A tablet server cannot be drained while too few are left, and the force itself says that it is lost.
-                .filter(gateway ->
-                        nodes.servers(NodeRole.TABLET).stream().noneMatch(server -> server.id() == gateway.id()))
-                .flatMap(gateway -> TabletChanges.names(nodes.refs(List.of(gateway.id()))).stream())
-                .toList();
+        List<String> gateways = TabletChanges.names(nodes.unaccountedGateways());
         if (!gateways.isEmpty()
                 && CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard).isPresent()) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
@@ -254,7 +273,8 @@ final class ForcedRecovery {
                             .formatted(
                                     String.join(", ", gateways),
                                     entry.getTablet().getTabletId()),
-                    "Bring each back. Or stop it, say so with CALL minitable.drain_node('%s'), and force again."
+                    ("Bring each back. Or stop it, say so with CALL minitable.drain_node('%s'), and force again."
+                                    + " That counts even if the node's replicas cannot move.")
                             .formatted(gateways.getFirst()));
         }
     }
@@ -281,13 +301,9 @@ final class ForcedRecovery {
                 .build();
     }
 
-    private Attempt attempt(long requestId, long tabletId) {
-        Attempt attempt = attempts.get(tabletId);
-        if (attempt == null || attempt.requestId != requestId) {
-            attempt = new Attempt(requestId);
-            attempt.notBefore.set(term.nowNanos(), PATIENCE);
-            attempts.put(tabletId, attempt);
-        }
+    private Attempt newAttempt(long requestId, long tabletId) {
+        Attempt attempt = new Attempt(requestId, tabletId);
+        attempt.notBefore.set(term.nowNanos(), PATIENCE);
         return attempt;
     }
 
@@ -371,9 +387,10 @@ final class ForcedRecovery {
         List<String> unreached = new ArrayList<>();
         for (NodeRecord record : nodes.unawareOf(attempt.catalogVersion)) {
             NodeRef node = NodeRegistry.refOf(record);
-            if (nodes.isUp(node.getId())) {
+            boolean isGateway = NodeRegistry.hasRole(record, NodeRole.GATEWAY);
+            if (nodes.isUp(node.getId()) || (isGateway && nodes.isHeard(node.getId()))) {
                 return Operation.waiting(node.getName() + " has not heard of the force");
-            } else if (NodeRegistry.hasRole(record, NodeRole.GATEWAY)) {
+            } else if (isGateway) {
                 unreached.add(node.getName());
             }
         }

@@ -59,7 +59,9 @@ final class NodeTracker {
         return term.state()
                 .nodes()
                 .node(description.getNode().getId())
-                .filter(known -> !known.getReplaced() && known.getDescription().equals(description))
+                .filter(known -> !known.getReplaced()
+                        && !known.getStopped()
+                        && known.getDescription().equals(description))
                 .isPresent();
     }
 
@@ -244,6 +246,24 @@ final class NodeTracker {
         return Duration.ofNanos(term.nowNanos() - listeningSinceNanos);
     }
 
+    /** Unlike {@link #isUp}, it holds for a node whose disk hangs. */
+    boolean isHeard(long nodeId) {
+        return unheardNanos(nodeId) <= SILENCE_NANOS;
+    }
+
+    private long unheardNanos(long nodeId) {
+        return term.nowNanos() - lastHeardNanos.getOrDefault(nodeId, listeningSinceNanos);
+    }
+
+    /** The gateways that may be at work out of the controllers' reach, for all that the operator has said. */
+    List<NodeRef> unaccountedGateways() {
+        return term.state().nodes().withRole(NodeRole.GATEWAY).stream()
+                .filter(record -> !record.getReplaced() && !NodeRegistry.isWrittenOff(record))
+                .map(NodeRegistry::refOf)
+                .filter(gateway -> !isHeard(gateway.getId()))
+                .toList();
+    }
+
     boolean isUp(long nodeId) {
         return liveness(nodeId) == Liveness.UP;
     }
@@ -254,9 +274,7 @@ final class NodeTracker {
         }
         long hungMicros = vitals.getOrDefault(nodeId, TabletServerReport.getDefaultInstance())
                 .getHungMicros();
-        long silentNanos = Math.max(
-                term.nowNanos() - lastHeardNanos.getOrDefault(nodeId, listeningSinceNanos),
-                TimeUnit.MICROSECONDS.toNanos(hungMicros));
+        long silentNanos = Math.max(unheardNanos(nodeId), TimeUnit.MICROSECONDS.toNanos(hungMicros));
         if (silentNanos <= SILENCE_NANOS) {
             return Liveness.UP;
         }

@@ -176,6 +176,7 @@ public final class ControlState {
                         command.getListSetAside().getNodeId(),
                         command.getListSetAside().getFilesList());
             case RAISE_SPREAD_VERSION -> spreadVersion = Math.max(spreadVersion, command.getRaiseSpreadVersion());
+            case MARK_STOPPED_NODE_ID -> nodes.markStopped(command.getMarkStoppedNodeId());
             case FORGET_NODE_ID -> nodes.forget(command.getForgetNodeId());
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
             case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList(), rules);

@@ -55,15 +55,27 @@ public final class NodeRegistry {
         return record.getDescription().getRolesList().contains(role);
     }
 
+    /** Whether the operator has said that its gateway does not run, or will not once it is silent. */
+    public static boolean isWrittenOff(NodeRecord record) {
+        return record.getDraining() || record.getStopped();
+    }
+
     void register(NodeDescription description) {
         rivalsOf(description.getNode()).forEach(rival -> put(rival.toBuilder().setReplaced(true)));
         put(byId.getOrDefault(description.getNode().getId(), NodeRecord.getDefaultInstance()).toBuilder()
                 .setDescription(description)
-                .setReplaced(false));
+                .setReplaced(false)
+                .setStopped(false));
     }
 
     void setDraining(long nodeId, boolean draining) {
-        node(nodeId).ifPresent(record -> put(record.toBuilder().setDraining(draining)));
+        node(nodeId)
+                .ifPresent(record ->
+                        put(record.toBuilder().setDraining(draining).setStopped(draining && record.getStopped())));
+    }
+
+    void markStopped(long nodeId) {
+        node(nodeId).ifPresent(record -> put(record.toBuilder().setStopped(true)));
     }
 
     void listSetAside(long nodeId, List<KeptData> files) {
