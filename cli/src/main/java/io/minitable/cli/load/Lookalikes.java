@@ -1,5 +1,6 @@
 package io.minitable.cli.load;
 
+import java.util.function.Predicate;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
@@ -99,7 +100,7 @@ final class Lookalikes {
     private void checkLineBreaks(List<? extends @Nullable String> row) {
         String text = row.stream().map(value -> Objects.toString(value, "")).collect(joining(delimiter));
         List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
-        if (lines.size() > 1 && lines.stream().allMatch(this::looksLikeRow)) {
+        if (lines.size() > 1 && looksLikeRows(lines)) {
             throw RowSource.badFile(
                     place.get(),
                     "a quotation mark here joins lines that each look like a row",
@@ -107,12 +108,15 @@ final class Lookalikes {
         }
     }
 
-    /** Text often holds commas and semicolons, so those count only if they part values as a row's would. */
-    private boolean looksLikeRow(String line) {
-        List<String> values = Splitter.on(delimiter).splitToList(line);
+    /** Text often holds commas and semicolons, with a space after each. So some later line must be parted by the others alone. */
+    private boolean looksLikeRows(List<String> lines) {
+        Splitter atAll = Splitter.on(delimiter);
         if (!delimiter.equals(",") && !delimiter.equals(";")) {
-            return values.size() >= columns;
+            return lines.stream().allMatch(line -> atAll.splitToList(line).size() >= columns);
         }
-        return shape.fits(values) && (isPadded || !line.contains(delimiter + " "));
+        Splitter atTight = isPadded ? atAll : Splitter.onPattern(delimiter + "(?! )");
+        Predicate<String> fitsTightly = line -> shape.fits(atTight.splitToList(line));
+        return lines.stream().allMatch(fitsTightly.or(line -> shape.fits(atAll.splitToList(line))))
+                && lines.stream().skip(1).anyMatch(fitsTightly);
     }
 }
