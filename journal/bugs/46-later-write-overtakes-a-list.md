@@ -9,6 +9,6 @@
 **Fix.** A list takes a place in a line for each of its keys when it is given (`KeyLines`). A later write to such a key is queued once those ahead of it are in a request or have failed.
 A list also no longer passes a waiting write to one of its keys after two queues are joined. The excuse is gone from the manual.
 
-**Cost.** A write waits for an earlier list with its key, even while that list waits for another tablet. A gateway's sessions share one client, so this holds between them. Speed was not measured.
+**Cost.** A write waits for an earlier list with its key, even while that list waits for another tablet. That [does not hold between a gateway's connections](batch-holds-later-writes-to-its-keys.md). Speed was not measured.
 
 **Test.** `WriteQueuesTest.laterWritesToAKeyWaitUntilAListHasComeToIt` and `aListThatStopsLetsGoOfItsKeys`.

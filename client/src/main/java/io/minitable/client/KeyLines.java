@@ -30,6 +30,10 @@ final class KeyLines {
             this.key = key;
         }
 
+        boolean hasLeft() {
+            return hasLeft;
+        }
+
         boolean isFirst() {
             return line().getFirst().equals(this);
         }

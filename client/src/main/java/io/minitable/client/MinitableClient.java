@@ -94,9 +94,12 @@ public final class MinitableClient implements AutoCloseable {
         return session;
     }
 
-    /** Takes note of the forces that a new catalog tells of, and lets go of the routes of tables that it no longer has. Whoever calls this must open tables from the latest catalog: its writes to dropped columns are no longer refused. */
+    /**
+     * For a gateway. Takes note of the forces that a new catalog tells of, and lets go of the routes of tables that it no
+     * longer has. The caller opens tables anew for each statement, and its writes do not wait for lists.
+     */
     public void follow(Catalog catalog) {
-        writer.followCatalog();
+        writer.serveSessions();
         catalog.tables().stream()
                 .filter(table -> table.descriptor().getAbandonedTabletIdsCount() > 0)
                 .forEach(this::session);

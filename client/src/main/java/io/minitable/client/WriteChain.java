@@ -28,6 +28,7 @@ final class WriteChain {
     private final Runnable onFinished;
     private List<KeyLines.Place> places = List.of();
     private int taken;
+    private boolean awaitsTurn;
 
     WriteChain(List<Write> writes, Order order, WriteQueues queues, Loop loop, Duration timeout, Runnable onFinished) {
         this.writes = List.copyOf(writes);
@@ -56,15 +57,34 @@ final class WriteChain {
 
     void start(KeyLines lines) {
         places = writes.stream().map(write -> lines.join(write.key())).toList();
+        for (int i = 0; i < results.size(); i++) {
+            int index = i;
+            results.get(i).whenComplete((_, failure) -> {
+                if (failure instanceof CancellationException) {
+                    loop.execute(() -> cutAt(index));
+                }
+            });
+        }
         queueNext();
     }
 
+    /** Nobody need wait for a cancelled write that is not queued, or for those behind it. */
+    private void cutAt(int index) {
+        if (index == taken && awaitsTurn) {
+            finish(null, new CancellationException());
+        } else if (index >= taken && !places.get(index).hasLeft()) {
+            places.subList(index, writes.size()).forEach(KeyLines.Place::leave);
+        }
+    }
+
     private void queueNext() {
-        if (taken == writes.size()) {
+        if (taken == writes.size() || results.get(taken).isCancelled()) {
             finish(null, new CancellationException());
             return;
         }
+        awaitsTurn = true;
         places.get(taken).atTurn(() -> {
+            awaitsTurn = false;
             if (results.get(taken).isCancelled()) {
                 finish(null, new CancellationException());
             } else {
@@ -83,11 +103,9 @@ final class WriteChain {
         for (int bytes = 0; count < maxWrites && bytes < maxBytes && taken + count < writes.size(); count++) {
             Write next = writes.get(taken + count);
             // A chain's places in one line are neighbours.
-            boolean mayLeave =
-                    !ahead.add(next.key()) || places.get(taken + count).isFirst();
-            if (!mayLeave
+            if (results.get(taken + count).isCancelled()
                     || !keys.test(next.key())
-                    || results.get(taken + count).isCancelled()) {
+                    || (ahead.add(next.key()) && !places.get(taken + count).isFirst())) {
                 break;
             }
             bytes += next.bytes();
@@ -116,6 +134,7 @@ final class WriteChain {
 
     /** Gives the writes that were never sent this outcome. */
     private void finish(@Nullable WriteResult result, @Nullable Throwable failure) {
+        awaitsTurn = false;
         results.subList(taken, writes.size()).forEach(unsent -> complete(unsent, result, failure));
         places.subList(taken, writes.size()).forEach(KeyLines.Place::leave);
         onFinished.run();

@@ -135,7 +135,7 @@ final class WriteDelivery {
                 .setAttempt(++attemptCount)
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(part.firstSent)
-                .setFollowsCatalog(writer.followsCatalog())
+                .setFollowsCatalog(writer.servesSessions())
                 .setOrder(request.order);
         window.givenUp().addTo(attempt);
         for (PendingWrite write : part.writes.subList(0, Math.min(writesAnAttempt, part.writes.size()))) {

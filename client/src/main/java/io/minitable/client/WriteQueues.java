@@ -51,7 +51,8 @@ final class WriteQueues {
     }
 
     void add(WriteChain chain) {
-        chain.start(lines);
+        // A session gives its next write only once its list has ended or is cancelled, and has no order with other sessions.
+        chain.start(writer.servesSessions() ? new KeyLines() : lines);
     }
 
     /** Takes a write whose turn in the line of its key has come. */

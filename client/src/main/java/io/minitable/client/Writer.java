@@ -13,7 +13,7 @@ final class Writer {
 
     private final Environment environment;
     private final Duration timeout;
-    private volatile boolean followsCatalog;
+    private volatile boolean servesSessions;
     private long lastSequence;
     private long seenTimestamp;
     private long seenAtNanos;
@@ -47,13 +47,13 @@ final class Writer {
         return hash.getAsLong();
     }
 
-    /** Notes that the client is told of each new catalog, and opens its tables anew for each statement. Any thread may call. */
-    void followCatalog() {
-        followsCatalog = true;
+    /** Notes that the client is a gateway's, which is told of each new catalog and opens its tables for each statement. Any thread may call. */
+    void serveSessions() {
+        servesSessions = true;
     }
 
-    boolean followsCatalog() {
-        return followsCatalog;
+    boolean servesSessions() {
+        return servesSessions;
     }
 
     long nextSequence() {

@@ -476,6 +476,45 @@ class WriteQueuesTest {
     }
 
     @Test
+    void aCancelledWriteOfAListLetsGoOfItsKeyAtOnce() {
+        var list = table.writeInOrder(
+                Stream.of("a", "y", "z").map(key -> Write.erase(table.key(key))).toList());
+        var _ = write("z");
+
+        list.get(1).cancel(false);
+        world.runFor(A_MOMENT);
+
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a"), List.of("z"));
+        commit(0);
+        assertThat(arrivals).hasSize(2);
+        assertThat(list.getFirst()).isCompleted();
+        assertThat(list.getLast()).isCancelled();
+    }
+
+    @Test
+    void aListThatIsCancelledAsItWaitsForAnotherLetsGoOfItsKeys() {
+        var _ = untilMiss("a", "y");
+        var second = table.writeInOrder(List.of(Write.erase(table.key("y")), Write.erase(table.key("z"))));
+        var _ = write("z");
+
+        second.getFirst().cancel(false);
+        world.runFor(A_MOMENT);
+
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a"), List.of("z"));
+        assertThat(second).allMatch(CompletableFuture::isCancelled);
+    }
+
+    @Test
+    void theListOfOneSessionOfAGatewayHoldsUpNoOther() {
+        client.follow(Catalog.EMPTY);
+        var _ = untilMiss("a", "z");
+
+        var _ = write("z");
+
+        assertThat(arrivals).map(Arrival::keys).containsExactly(List.of("a"), List.of("z"));
+    }
+
+    @Test
     void aListThatStopsLetsGoOfItsKeys() {
         var _ = untilMiss("a", "z", "z");
         var _ = write("z");
