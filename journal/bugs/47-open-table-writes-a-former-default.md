@@ -8,9 +8,13 @@
 
 **Fix.** The tablet's leader fills in the present default before the log (`AddedColumns`), in UTC: constants, times, `random()`, `gen_random_uuid()` and what the Java evaluator makes of them. `ALTER TABLE` already waits for the tablet servers that are up.
 
-**Cost.** Such a default is bound once for each request; unmeasured. Other requests of a Java client are copied once more.
+**A fault of the fix,** which an independent tester (a model) found. The evaluator knows few functions, so even `current_date + 7` and `md5('x')` made every put of an open table fail with `0A000`.
+Such a default now goes to the server's engine worker, off the loop, and the request is screened again with its values (`DefaultEngine`). Teaching the evaluator more functions would have moved the edge, not removed it.
 
-**What is left.** A default that needs DuckDB, such as `md5(random()::text)`, is not computed there. The write is refused with `0A000` and the advice to open the table again, as is one that lacks a
+**Cost.** A default is bound once for each request. One that needs the engine takes a query for each request, and starts the worker if it is idle. Other requests of a Java client are copied once more. None of it is timed.
+
+**What is left.** A default that names the session, such as `current_user`, has no value for a Java client. That write is refused with `0A000` and the advice to open the table again, as is one that lacks a
 `NOT NULL` column with no default.
 
-**Test.** `ClientWritesTest.aColumnThatWasAddedLaterGetsTheDefaultThatItHasNow` and `aRowIsRefusedIfANewColumnNeedsAValueAndHasNoDefault`, with those beside them. `aDefaultThatNeedsTheEngineIsComputed` is expected to fail.
+**Test.** `ClientWritesTest.aColumnThatWasAddedLaterGetsTheDefaultThatItHasNow` and `aRowIsRefusedIfANewColumnNeedsAValueAndHasNoDefault`, with those beside them. For the engine,
+`JavaClientTest.anOpenTableFillsANewColumnAsSqlDoes` and `eachRowOfAnOpenTableGetsItsOwnVolatileDefault`.

@@ -51,7 +51,8 @@ final class WriteQueues {
     }
 
     void add(WriteChain chain) {
-        // A session gives its next write only once its list has ended or is cancelled, and has no order with other sessions.
+        // A session gives its next write only once its list has ended or is cancelled, and has no order with other
+        // sessions.
         chain.start(writer.servesSessions() ? new KeyLines() : lines);
     }
 

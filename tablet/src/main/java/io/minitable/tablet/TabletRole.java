@@ -1,5 +1,6 @@
 package io.minitable.tablet;
 
+import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.replication.ReplicationHost;
@@ -27,6 +28,7 @@ import io.minitable.tablet.replica.StoreKeeper;
 import io.minitable.tablet.replica.TabletSettings;
 import io.minitable.tablet.server.AdminService;
 import io.minitable.tablet.server.CommittedTablets;
+import io.minitable.tablet.server.DefaultEngine;
 import io.minitable.tablet.server.Loads;
 import io.minitable.tablet.server.PinService;
 import io.minitable.tablet.server.ReadService;
@@ -96,29 +98,37 @@ public final class TabletRole implements Role {
         Store store = new RocksStore(
                 dataDir.resolve("store"),
                 TabletSettings.read(environment.settings()).store());
+        EngineWorkers workers = TabletQueryService.workers(environment, dataDir.resolve("query"));
         TabletRole role = start(
                 environment,
                 cluster,
                 new FileDisk(dataDir.resolve("log")),
                 store,
-                AsideFolder.at(dataDir.resolve("aside")));
+                AsideFolder.at(dataDir.resolve("aside")),
+                DefaultEngine.in(workers, environment));
         BackupService.start(environment, cluster, role.tablets());
         TailService.start(environment, role.replicas);
-        TabletQueryService.start(environment, role.tablets(), dataDir.resolve("query"));
+        TabletQueryService.start(environment, role.tablets(), workers);
         return role;
     }
 
     /** Starts on any disk and store, such as their twins in memory, and without exact queries. */
     public static TabletRole start(Environment environment, Cluster cluster, Disk log, Store store, AsideFolder aside) {
+        return start(environment, cluster, log, store, aside, DefaultEngine.NONE);
+    }
+
+    private static TabletRole start(
+            Environment environment, Cluster cluster, Disk log, Store store, AsideFolder aside, DefaultEngine engine) {
         TabletSettings settings = TabletSettings.read(environment.settings());
         TabletRole role = new TabletRole(environment, cluster, log, store, aside, settings);
-        role.serve(cluster, settings);
+        role.serve(cluster, settings, engine);
         return role;
     }
 
-    private void serve(Cluster cluster, TabletSettings settings) {
+    private void serve(Cluster cluster, TabletSettings settings, DefaultEngine engine) {
         Loads loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
-        new WriteService(environment, cluster, replicas, loads, this::isDiskFull, settings.pendingWriteBytes()).serve();
+        new WriteService(environment, cluster, replicas, loads, engine, this::isDiskFull, settings.pendingWriteBytes())
+                .serve();
         new ReadService(environment, replicas).serve();
         new PinService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();

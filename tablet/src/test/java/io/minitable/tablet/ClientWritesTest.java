@@ -275,12 +275,6 @@ class ClientWritesTest {
     }
 
     @Test
-    @KnownBug(value = "A tablet server refuses a row that lacks a default which needs DuckDB", failsWith = "0A000")
-    void aDefaultThatNeedsTheEngineIsComputed() {
-        assertThat(defaultsOf(ColumnType.TEXT, "md5(random()::text)")).doesNotHaveDuplicates();
-    }
-
-    @Test
     @KnownBug(
             value = "A tablet that stops before it has logged a DROP COLUMN takes values for it until it has a catalog",
             failsWith = "a value for a dropped column")

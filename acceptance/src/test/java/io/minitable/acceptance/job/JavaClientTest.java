@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JavaClientTest {
     private final TestCluster cluster = TestCluster.shared();
@@ -88,6 +90,52 @@ class JavaClientTest {
         assertThat(table.scan(new KeyRange(table.key(999), table.key(1_002))).map(row -> row.get("id")))
                 .containsExactly(999, 1_000, 1_001);
         assertThat(table.tablets(KeyRange.ALL).join()).hasSize(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "date DEFAULT make_date(2020, 1, 1) + 7",
+                "boolean DEFAULT (current_date + 7 > current_date)",
+                "text NOT NULL DEFAULT upper(md5('x')) || 'b'",
+                "char(6) DEFAULT left(md5('x'), 3)",
+                "jsonb DEFAULT jsonb_build_object('b', 1, 'a', 2)",
+                "timestamptz DEFAULT date_trunc('day', to_timestamp(100000))",
+                "numeric(20, 12) DEFAULT sqrt(2::numeric) / 3",
+                "text[] DEFAULT string_to_array('a,b', ',')",
+                "text DEFAULT nullif(md5('x'), md5('x'))"
+            })
+    void anOpenTableFillsANewColumnAsSqlDoes(String column) throws SQLException {
+        Table table = create("client_added");
+        try {
+            cluster.execute("ALTER TABLE client_added ADD COLUMN added " + column);
+            cluster.execute("INSERT INTO client_added (id) VALUES (1)");
+
+            table.put(List.of(2, "java", 0)).join();
+
+            Table altered = client.table("client_added");
+            assertThat(altered.get(altered.key(2)).join().orElseThrow().get("added"))
+                    .isEqualTo(altered.get(altered.key(1)).join().orElseThrow().get("added"));
+        } finally {
+            cluster.execute("DROP TABLE client_added");
+        }
+    }
+
+    @Test
+    void eachRowOfAnOpenTableGetsItsOwnVolatileDefault() throws SQLException {
+        Table table = create("client_drawn");
+        cluster.execute("ALTER TABLE client_drawn ADD COLUMN token text, ADD COLUMN due date DEFAULT current_date + 7");
+        cluster.execute("ALTER TABLE client_drawn ALTER COLUMN token SET DEFAULT md5(random()::text)");
+        List<CompletableFuture<WriteResult>> puts = new ArrayList<>();
+
+        for (int put = 0; put < 3_000; put++) {
+            puts.add(table.put(List.of(put % 300, "java", put)));
+        }
+
+        Futures.all(puts).join();
+        assertThat(cluster.value(
+                        "SELECT count(DISTINCT token) FROM client_drawn WHERE hits >= 2700 AND due > current_date"))
+                .isEqualTo("300");
     }
 
     @Test

@@ -23,28 +23,34 @@ public final class TabletQueryService {
     private final LocalTablets tablets;
     private final QueryHost<WorkerSession> host;
 
-    private TabletQueryService(Environment environment, LocalTablets tablets, Path folder) {
-        long memoryBytes = environment.settings().bytes("tablet.query_memory", 256L << 20);
+    private TabletQueryService(Environment environment, LocalTablets tablets, EngineWorkers workers) {
         int threads = environment.settings().count("tablet.query_threads", 2);
+        this.tablets = tablets;
+        this.host = new QueryHost<>(environment, "tablet", QueryMethods.TABLET_PAGING, threads, workers::session);
+    }
+
+    /** A tablet server's workers. The folder is for scratch files, and is made when first needed. */
+    public static EngineWorkers workers(Environment environment, Path folder) {
+        long memoryBytes = environment.settings().bytes("tablet.query_memory", 256L << 20);
         int scanThreads = environment
                 .settings()
                 .count("tablet.scan_threads", Math.min(8, Runtime.getRuntime().availableProcessors()));
         Duration idleLimit = environment.settings().duration("tablet.worker_idle_limit", Duration.ofMinutes(5));
         // Workers take their priority from these threads, and so give way to writes too.
         Worker readers = environment.newBackgroundWorker("tablet-rows", scanThreads);
-        var workers = new EngineWorkers(
+        return new EngineWorkers(
                 folder,
                 new WorkerOptions(memoryBytes, scanThreads, idleLimit, false, List.of()),
                 task -> readers.run(task::run),
                 environment.meters(),
                 "tablet");
-        this.tablets = tablets;
-        this.host = new QueryHost<>(environment, "tablet", QueryMethods.TABLET_PAGING, threads, workers::session);
     }
 
-    /** Starts serving, on the tablets' loop. The folder is for scratch files, and is made when first needed. */
-    public static void start(Environment environment, LocalTablets tablets, Path folder) {
-        environment.rpc().serve(QueryMethods.TABLET_QUERY, new TabletQueryService(environment, tablets, folder)::query);
+    /** Starts serving, on the tablets' loop. */
+    public static void start(Environment environment, LocalTablets tablets, EngineWorkers workers) {
+        environment
+                .rpc()
+                .serve(QueryMethods.TABLET_QUERY, new TabletQueryService(environment, tablets, workers)::query);
     }
 
     private CompletableFuture<QueryPage> query(TabletQueryRequest request) {

@@ -1,10 +1,11 @@
 package io.minitable.tablet.server;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
-import io.minitable.core.Column;
 import io.minitable.core.RowValue;
-import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.rpc.Futures;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.bind.Namespace;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,42 +37,93 @@ final class AddedColumns implements Namespace {
     private final TableSchema schema;
     private final Instant now;
     private final RandomGenerator random;
+    private final Map<Default, List<@Nullable Object>> fromEngine;
 
-    /** By position, for the defaults that are the same in each row. */
-    private final Map<Integer, @Nullable Object> stable = new HashMap<>();
+    /** For the defaults that are the same in each row. */
+    private final Map<Default, @Nullable Object> stable = new HashMap<>();
 
-    AddedColumns(TableSchema schema, Instant now, RandomGenerator random) {
+    /** How many rows have asked for each default that needs the engine. */
+    private final Multiset<Default> asked = LinkedHashMultiset.create();
+
+    record Default(int position, String sql) {}
+
+    AddedColumns(
+            TableSchema schema, Instant now, RandomGenerator random, Map<Default, List<@Nullable Object>> fromEngine) {
         this.random = random;
         this.schema = schema;
         this.now = now;
+        this.fromEngine = fromEngine;
     }
 
-    /** The row with those defaults. Fails with a MinitableException if one cannot be computed here, or does not fit. */
-    ByteString fill(ByteString row) {
+    /** The row with those defaults, unless the engine has not given one. Fails with a MinitableException if one is bad. */
+    Optional<ByteString> fill(ByteString row) {
         List<Integer> positions = schema.valueColumns();
         Map<Integer, @Nullable Object> defaults = new HashMap<>();
+        boolean isWhole = true;
         for (int cell = RowValue.cellCount(row); cell < positions.size(); cell++) {
             int position = positions.get(cell);
-            if (schema.columns().get(position).defaultSql() != null) {
-                defaults.put(position, defaultAt(position));
+            String sql = schema.columns().get(position).defaultSql();
+            if (sql != null) {
+                isWhole &= put(new Default(position, sql), defaults);
             }
         }
-        return defaults.isEmpty() ? row : RowValue.merge(row, schema.patchOf(defaults));
+        if (!isWhole) {
+            return Optional.empty();
+        }
+        return Optional.of(defaults.isEmpty() ? row : RowValue.merge(row, schema.patchOf(defaults)));
     }
 
-    private @Nullable Object defaultAt(int position) {
-        if (stable.containsKey(position)) {
-            return stable.get(position);
+    private boolean put(Default wanted, Map<Integer, @Nullable Object> defaults) {
+        if (stable.containsKey(wanted)) {
+            defaults.put(wanted.position(), stable.get(wanted));
+            return true;
         }
-        Column column = schema.columns().get(position);
-        BoundQuery query = Defaults.query(column, this, 1);
-        Object value = RowExpressions.constantRows(Trees.replaceAll(query.relation(), this::drawn), query.variables())
-                .orElseThrow(() -> SqlState.FEATURE_NOT_SUPPORTED.error("the default needs a gateway"))
-                .getFirst()[0];
-        if (!Trees.containsScalar(query.relation(), Scalars::isVolatile)) {
-            stable.put(position, value);
+        Optional<@Nullable Object[]> evaluated = asked.contains(wanted) ? Optional.empty() : evaluate(wanted);
+        if (evaluated.isPresent()) {
+            defaults.put(wanted.position(), evaluated.get()[0]);
+            return true;
         }
-        return value;
+        int row = asked.add(wanted, 1);
+        List<@Nullable Object> values = fromEngine.getOrDefault(wanted, List.of());
+        if (row < values.size()) {
+            defaults.put(wanted.position(), values.get(row));
+        }
+        return row < values.size();
+    }
+
+    private Optional<@Nullable Object[]> evaluate(Default wanted) {
+        BoundQuery query = query(wanted, 1);
+        Optional<@Nullable Object[]> row = RowExpressions.constantRows(
+                        Trees.replaceAll(query.relation(), this::drawn), query.variables())
+                .map(List::getFirst);
+        if (row.isPresent() && !Trees.containsScalar(query.relation(), Scalars::isVolatile)) {
+            stable.put(wanted, row.get()[0]);
+        }
+        return row;
+    }
+
+    private BoundQuery query(Default wanted, int rows) {
+        return Defaults.query(schema.columns().get(wanted.position()), this, rows);
+    }
+
+    /** Whether some row was not filled for want of a default that the engine has not been asked for. */
+    boolean needsEngine() {
+        return !fromEngine.keySet().containsAll(asked.elementSet());
+    }
+
+    /** What the engine makes of the defaults that the rows have asked for. One that fails there has no values. */
+    CompletableFuture<Map<Default, List<@Nullable Object>>> computeIn(DefaultEngine engine) {
+        Map<Default, List<@Nullable Object>> computed = new HashMap<>();
+        List<CompletableFuture<Default>> each = asked.elementSet().stream()
+                .map(wanted -> engine.values(query(wanted, asked.count(wanted))).handle((values, failure) -> {
+                    computed.put(wanted, List.of());
+                    if (failure == null) {
+                        computed.put(wanted, values);
+                    }
+                    return wanted;
+                }))
+                .toList();
+        return Futures.all(each).thenApply(_ -> computed);
     }
 
     /** Gives a volatile call its value for one row, since the evaluator leaves those to the engine. */

@@ -7,9 +7,7 @@ import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Mutation.Refusal;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.state.Mutations;
-import java.time.Instant;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 
 /**
  * Makes a request ready for the log. Its mutations may be those of many callers, so each is judged by itself. One that is refused
@@ -31,10 +29,10 @@ final class Screening {
     }
 
     /** For a sender that may know the table by its earlier columns. */
-    static WriteRequest forColumns(WriteRequest request, TableSchema schema, Instant now, RandomGenerator random) {
+    static WriteRequest forColumns(WriteRequest request, TableSchema schema, AddedColumns added) {
         // Half of the room is left for the longer headers.
         int spareBytes = (WriteService.MAX_REQUEST_BYTES - request.getSerializedSize()) / 2;
-        return each(request, new Screening(schema, new AddedColumns(schema, now, random), spareBytes)::fit);
+        return each(request, new Screening(schema, added, spareBytes)::fit);
     }
 
     private Mutation fit(Mutation mutation) {
@@ -46,11 +44,11 @@ final class Screening {
             return mutation;
         }
         try {
-            ByteString row = added.fill(mutation.getValue());
-            int addedBytes = row.size() - mutation.getValue().size();
-            if (addedBytes > spareBytes) {
+            ByteString row = added.fill(mutation.getValue()).orElse(null);
+            if (row == null || row.size() - mutation.getValue().size() > spareBytes) {
                 return refused(mutation, Refusal.NO_DEFAULT);
             }
+            int addedBytes = row.size() - mutation.getValue().size();
             spareBytes -= addedBytes;
             return addedBytes == 0
                     ? mutation

@@ -7,6 +7,7 @@ import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
@@ -23,9 +24,11 @@ import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes clients' writes, within a bound on the bytes that the whole node has in hand. */
 public final class WriteService {
@@ -39,6 +42,7 @@ public final class WriteService {
     private final ClusterClock clock;
     private final Replicas replicas;
     private final Loads loads;
+    private final DefaultEngine engine;
     private final BooleanSupplier diskFull;
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
@@ -50,6 +54,7 @@ public final class WriteService {
             Cluster cluster,
             Replicas replicas,
             Loads loads,
+            DefaultEngine engine,
             BooleanSupplier diskFull,
             long maxPendingBytes) {
         this.environment = environment;
@@ -57,6 +62,7 @@ public final class WriteService {
         this.clock = cluster.clock();
         this.replicas = replicas;
         this.loads = loads;
+        this.engine = engine;
         this.diskFull = diskFull;
         this.maxPendingBytes = maxPendingBytes;
         this.mutations = Counter.builder("minitable.tablet.mutations")
@@ -75,11 +81,12 @@ public final class WriteService {
         validate(request);
         Duration delay = Overrun.delayFor(Overrun.carriedBy(request), clock);
         return delay.isZero()
-                ? submit(request)
-                : environment.loop().after(delay).thenCompose(_ -> submit(request));
+                ? submit(request, Map.of())
+                : environment.loop().after(delay).thenCompose(_ -> submit(request, Map.of()));
     }
 
-    private CompletableFuture<WriteResponse> submit(WriteRequest request) {
+    private CompletableFuture<WriteResponse> submit(
+            WriteRequest request, Map<AddedColumns.Default, List<@Nullable Object>> defaults) {
         Replica replica = replicas.serving(request.getTabletId());
         if (replica == null || replica.tableId() != request.getTableId() || !replica.leading()) {
             return CompletableFuture.completedFuture(redirect(request));
@@ -87,10 +94,38 @@ public final class WriteService {
         if (request.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
         }
-        WriteRequest screened = screened(request, replica);
-        long bytes = screened.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+        if (diskFull.getAsBoolean()) {
+            return propose(request, Screening.forFullDisk(request), replica);
+        }
+        TableSchema schema = request.getFollowsCatalog()
+                ? null
+                : TableColumns.of(replica.tablet().record(), cluster.catalog()).orElse(null);
+        if (schema == null) {
+            return propose(request, request, replica);
+        }
+        Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
+        var added = new AddedColumns(schema, now, environment.random(), defaults);
+        WriteRequest screened = Screening.forColumns(request, schema, added);
+        if (!added.needsEngine()) {
+            return propose(request, screened, replica);
+        }
+        // The leader and the columns may change meanwhile, so it all begins again.
+        long bytes = takeRoom(request, request);
+        return added.computeIn(engine).thenCompose(computed -> {
+            pendingBytes.addAndGet(-bytes);
+            return submit(request, computed);
+        });
+    }
+
+    private long takeRoom(WriteRequest request, WriteRequest held) {
+        long bytes = held.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
         requireRoom(request, bytes);
         pendingBytes.addAndGet(bytes);
+        return bytes;
+    }
+
+    private CompletableFuture<WriteResponse> propose(WriteRequest request, WriteRequest screened, Replica replica) {
+        long bytes = takeRoom(request, screened);
         return replica.write(screened).thenApply(result -> {
             pendingBytes.addAndGet(-bytes);
             return switch (result) {
@@ -111,19 +146,6 @@ public final class WriteService {
                 case WriteResult.Refused refused -> throw counted(refused.error());
             };
         });
-    }
-
-    private WriteRequest screened(WriteRequest request, Replica replica) {
-        if (diskFull.getAsBoolean()) {
-            return Screening.forFullDisk(request);
-        }
-        if (request.getFollowsCatalog()) {
-            return request;
-        }
-        Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
-        return TableColumns.of(replica.tablet().record(), cluster.catalog())
-                .map(schema -> Screening.forColumns(request, schema, now, environment.random()))
-                .orElse(request);
     }
 
     private static WriteResponse tooOld(Replica replica) {

@@ -1,0 +1,36 @@
+package io.minitable.sql.execute;
+
+import io.minitable.engine.worker.WorkerSession;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.digits.Effort;
+import io.minitable.sql.digits.ExactDigits;
+import io.minitable.sql.evaluate.Rows;
+import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.EngineValues;
+import io.minitable.sql.tree.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs queries that read no table, on a node that has an engine and no {@link QueryRunner}. */
+public final class ConstantQueries {
+    private ConstantQueries() {}
+
+    /** The values of the first column, until they fill so many bytes. Blocks, and closes the session. */
+    public static List<@Nullable Object> values(
+            BoundQuery query, long maxBytes, WorkerSession session, Cancellation cancellation) {
+        try (var execution = new Execution(session, cancellation)) {
+            Relation exact = ExactDigits.of(query.relation(), query.variables(), false, Effort.AGGREGATES)
+                    .relation();
+            Rows rows = execution.start(exact);
+            List<@Nullable Object> values = new ArrayList<>();
+            long bytes = 0;
+            for (var row = rows.next(); row != null && bytes < maxBytes; row = rows.next()) {
+                values.add(EngineValues.toSql(
+                        row[0], query.relation().columns().getFirst().type()));
+                bytes += Rows.bytesOf(row);
+            }
+            return values;
+        }
+    }
+}
