@@ -1,11 +1,16 @@
-# An unreadable sector on a leader fails its table's queries
+# An unreadable sector on a leader failed its table's queries
 
-**Open.** Found by an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes.
 
-**How it shows.** One sector of one table file gave an I/O error. Scans, and gets of those keys, gave XX000 for as long as they were watched, while the tablets said `ready` and `/health` gave 200.
+**How it showed.** One sector of one table file gave an I/O error. Scans, and gets of those keys, gave XX000 for as long as they were watched, while the tablets said `ready` and `/health` gave 200.
 
-**Cause.** `RocksDatabase` counts only failed checksums as damage. An I/O error neither sets the store aside nor moves its leaders.
+**Cause.** `RocksDatabase` counted only failed checksums as damage. And an exact query passed any failure of the store on as an internal error, for which no other replica is asked.
 
-**What a fix needs.** A failed read of the medium must count as damage. RocksDB gives the same status for a lack of file descriptors, which must not discard a store. No fix has been tried.
+**Fix.** A file that cannot be read, or is missing, counts as damage: the store is set aside, and never deleted. If every copy went that way through a passing fault, each is
+[mended](08-damage-in-every-store.md) from its own folder. A lack of room, memory, descriptors or permission is never damage, whatever status RocksDB gives it. A query that meets a failing store goes to another replica.
 
-**Test.** `UnreadableFilesTest.aSectorThatCannotBeReadCountsAsDamage`, expected to fail. It hands the store RocksDB's error, and uses no real bad sector.
+**Considered.** Counting failed writes too. The files that RocksDB lists are sound after one, so the server still halts, and recovers from its log.
+
+**Cost.** One passing read error has a server fetch all its replicas again. RocksDB tells reads from writes only in the words of its messages, so a new version needs a look at them.
+
+**Test.** `UnreadableFilesTest` hands the store RocksDB's errors, and `TabletQueryTest` has the query.

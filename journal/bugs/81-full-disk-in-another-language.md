@@ -1,11 +1,15 @@
-# In another language, a full disk counts as damage
+# In another language, a full disk counted as damage
 
-**Open.** Found by an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes.
 
-**How it shows.** Sample servers under a German locale set their stores aside when their disks filled, and sample reads failed.
+**How it showed.** Sample servers under a German locale set their stores aside when their disks filled, and sample reads failed.
 
-**Cause.** `MinitableException.comesFromFullDisk` looks for the words "No space left", which the system translates. By reading, `EngineErrors` does the same, and an exceeded quota is missed too.
+**Cause.** A full disk was known by the words "No space left", which the system translates. The query engine's errors were read in the same way, and an exceeded quota was missed everywhere.
 
-**What a fix needs.** The words must come from the system itself, or the process must fix the language of its messages. No fix has been tried.
+**Fix.** `SystemError` asks the C library for its words for both errors.
 
-**Test.** `FullDiskLocaleTest`, expected to fail. It is skipped where the system has no German messages.
+**Considered.** Fixing the language in the launcher. A node that is started in another way would lack that.
+
+**Cost.** None. The number of the quota's error is Linux's.
+
+**Test.** `FullDiskLocaleTest`. It is skipped where the system has no German messages.

@@ -1,10 +1,8 @@
 package io.minitable.core;
 
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An error that a user may see: it has a SQLSTATE, names its cause, and may say what to do. */
@@ -44,10 +42,8 @@ public class MinitableException extends RuntimeException {
         return new MinitableException(state, action + ": " + failure.getMessage(), null, failure);
     }
 
-    /** Java, RocksDB and DuckDB share no type for this, only the system's words. */
     public static boolean comesFromFullDisk(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(cause -> String.valueOf(cause.getMessage()).contains("No space left"));
+        return SystemError.FULL_DISK.caused(failure);
     }
 
     /** A value for a message, in quotes. Of a long one, only the start. */

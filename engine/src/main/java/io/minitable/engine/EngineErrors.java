@@ -2,10 +2,12 @@ package io.minitable.engine;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.core.SystemError;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +76,11 @@ final class EngineErrors {
             rule("Binder Error: No function matches", "42883"),
             rule("Binder Error|Parser Error|Syntax Error|Catalog Error", "0A000"),
             rule("Out of Memory Error|.*(could not allocate|failed to (allocate|pin|offload))", "53200"),
-            rule(".*No space left on device", "53100"),
+            rule(
+                    SystemError.FULL_DISK.wordings().stream()
+                            .map(words -> ".*" + Pattern.quote(words))
+                            .collect(Collectors.joining("|")),
+                    "53100"),
             rule(".*([Cc]orrupt|checksum|not a valid DuckDB)", "XX001"),
             rule("IO Error", "58030"));
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.minitable.core.MinitableException;
-import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ class FullDiskLocaleTest {
     private static final Path FULL_DEVICE = Path.of("/dev/full");
 
     @Test
-    @KnownBug(value = "a full disk is known only by the system's English words", failsWith = "SQLSTATE 58030")
     void aFullDiskIsKnownInAnyLanguage() throws IOException, InterruptedException {
         assumeTrue(Files.isWritable(FULL_DEVICE), "the system has a device that is always full");
         ProcessBuilder builder = new ProcessBuilder(

@@ -14,6 +14,7 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.storage.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /** One partial query on one tablet. It answers for a chunk of rows, which DuckDB's threads read in pieces, and repeats. */
@@ -43,6 +44,14 @@ final class TabletQuery implements PageSource<WorkerSession> {
 
     @Override
     public QueryPage next(WorkerSession session) {
+        try {
+            return read(session);
+        } catch (StoreException failure) {
+            throw failure.forReader();
+        }
+    }
+
+    private QueryPage read(WorkerSession session) {
         if (scan == null) {
             Fragment fragment = Fragments.decode(query);
             var layout = new RowLayout(schema, fragment.positionsRead()::get);

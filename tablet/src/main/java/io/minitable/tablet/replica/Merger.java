@@ -144,7 +144,7 @@ public final class Merger {
             try (view) {
                 return reading.apply(view);
             } catch (StoreException failure) {
-                throw SqlState.UNAVAILABLE.error("this replica cannot be read: " + failure.getMessage());
+                throw failure.forReader();
             }
         });
     }

@@ -1,5 +1,7 @@
 package io.minitable.tablet.storage;
 
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /** A failure of the store. Nothing of the batch that met it was written. */
@@ -8,6 +10,7 @@ public final class StoreException extends RuntimeException {
 
     /** What the node can do about a failure depends on its kind. */
     public enum Kind {
+        /** A file fails its checksum, cannot be read or is missing. */
         CORRUPT,
         DISK_FULL,
         /** The store was closed or reset under a reader. */
@@ -24,5 +27,10 @@ public final class StoreException extends RuntimeException {
 
     public Kind kind() {
         return kind;
+    }
+
+    /** What a reader is told, so that it asks another replica. */
+    public MinitableException forReader() {
+        return SqlState.UNAVAILABLE.error("this replica cannot be read: " + getMessage());
     }
 }

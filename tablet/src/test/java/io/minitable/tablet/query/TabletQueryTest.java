@@ -9,6 +9,8 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
@@ -175,12 +177,16 @@ class TabletQueryTest {
     }
 
     @Test
-    void aRowThatCannotBeReadFailsTheQueryWithItsOwnError() {
+    void aRowThatCannotBeReadSendsTheQueryToAnotherReplica() {
         unreadableId = ROWS - 100;
 
-        assertThatThrownBy(() -> merged(totals(Constant.TRUE), KeyRange.ALL, "sum(p0)"))
-                .isInstanceOf(StoreException.class);
-        assertThatThrownBy(() -> merged(listing(ID), KeyRange.ALL, "count(*)")).isInstanceOf(StoreException.class);
+        for (Fragment query : List.of(totals(Constant.TRUE), listing(ID))) {
+            assertThatThrownBy(() -> merged(query, KeyRange.ALL, "count(*)"))
+                    .isInstanceOfSatisfying(
+                            MinitableException.class,
+                            error -> assertThat(error.state()).isEqualTo(SqlState.UNAVAILABLE))
+                    .hasMessageContaining("a bad block");
+        }
     }
 
     @Test

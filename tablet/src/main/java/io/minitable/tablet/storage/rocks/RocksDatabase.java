@@ -3,6 +3,7 @@ package io.minitable.tablet.storage.rocks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.LongMath;
+import io.minitable.core.SystemError;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreOptions;
@@ -14,7 +15,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -40,6 +41,10 @@ final class RocksDatabase implements AutoCloseable {
     interface Action {
         void apply(RocksDB rocks) throws RocksDBException;
     }
+
+    /** RocksDB's own words for a file that is missing or cannot be read. After a failed write, the files that it lists are sound. */
+    private static final Pattern FAILED_READ = Pattern.compile(
+            "(?i)while (pread|prefetching|reading file|stat a file|open a file for random read|opening (a )?file for sequentially)");
 
     private final StampedLock lock = new StampedLock();
     private final Set<Action> releases = ConcurrentHashMap.newKeySet();
@@ -157,22 +162,27 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     StoreException translate(RocksDBException e) {
-        StoreException.Kind kind = kind(e.getStatus());
+        StoreException.Kind kind = kind(e);
         if (kind == StoreException.Kind.CORRUPT) {
             corrupt = true;
         }
         return new StoreException(kind, "RocksDB: " + e.getMessage(), e);
     }
 
-    private static StoreException.Kind kind(@Nullable Status status) {
-        if (status == null) {
+    private static StoreException.Kind kind(RocksDBException failure) {
+        Status status = failure.getStatus();
+        if (status == null || SystemError.DENIED.caused(failure)) {
             return StoreException.Kind.OTHER;
         }
-        if (status.getSubCode() == Status.SubCode.NoSpace) {
+        if (status.getSubCode() == Status.SubCode.NoSpace || SystemError.FULL_DISK.caused(failure)) {
             return StoreException.Kind.DISK_FULL;
         }
         return switch (status.getCode()) {
             case Corruption -> StoreException.Kind.CORRUPT;
+            case IOError ->
+                FAILED_READ.matcher(String.valueOf(failure.getMessage())).find()
+                        ? StoreException.Kind.CORRUPT
+                        : StoreException.Kind.OTHER;
             case ShutdownInProgress -> StoreException.Kind.CLOSED;
             default -> StoreException.Kind.OTHER;
         };
