@@ -74,12 +74,24 @@ class RoleLimitsTest {
     }
 
     @Test
-    @KnownBug(value = "a ceiling binds only from the next login", failsWith = "nothing was thrown")
     void aNewCeilingBindsAnOpenSession() throws SQLException {
         cluster.execute("CREATE ROLE early LOGIN");
         try (Sql early = logIn(0, "early", "minitable")) {
             cluster.execute("ALTER ROLE early SET statement_timeout = '20s'");
             early.refuses("42501", "SET statement_timeout = 0");
+
+            early.run("SET statement_timeout = '19s'; SET minitable.allow_large_scans = on");
+            cluster.execute(
+                    "ALTER ROLE early SET minitable.sample = '10%'",
+                    "ALTER ROLE early SET minitable.allow_large_scans = off");
+            early.run("RESET minitable.sample");
+            assertThat(early.rows("SHOW minitable.sample")).isEqualTo("10%");
+            assertThat(early.rows("SHOW minitable.allow_large_scans")).isEqualTo("off");
+
+            cluster.execute("ALTER ROLE early SET statement_timeout = '50ms'");
+            early.refuses("57014", "SELECT pg_sleep(600)");
+            cluster.execute("ALTER ROLE early RESET ALL");
+            assertThat(early.rows("SHOW statement_timeout")).isEqualTo("19s");
         }
     }
 

@@ -203,6 +203,7 @@ final class Dispatcher {
 
     private void requireUsable(Statement statement) {
         session.require(Privilege.ANALYST, "any statement");
+        session.settings().follow(session.role().get());
         if (session.transaction().status() == Transaction.Status.FAILED && !recovers(statement)) {
             throw new SqlState("25P02")
                     .error("current transaction is aborted, commands ignored until end of transaction block");

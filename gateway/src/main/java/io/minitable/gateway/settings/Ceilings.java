@@ -1,5 +1,6 @@
 package io.minitable.gateway.settings;
 
+import io.minitable.protocol.SqlRole;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import java.time.Duration;
@@ -11,7 +12,16 @@ import java.util.Map;
  * @param byName the role's settings, of which only those that limit a query's cost are ceilings
  */
 record Ceilings(Map<String, String> byName) {
-    static final Ceilings NONE = new Ceilings(Map.of());
+    /** An admin has none. */
+    static Ceilings of(SqlRole role) {
+        return new Ceilings(role.getKind() == SqlRole.Kind.ADMIN ? Map.of() : role.getSettingsMap());
+    }
+
+    /** The value, or its ceiling if that was lowered after it was chosen. */
+    String cap(String name, String value) {
+        String ceiling = byName.get(name);
+        return ceiling != null && exceeds(name, value, ceiling) ? ceiling : value;
+    }
 
     /** Both the name and the value are in the form in which they are shown. */
     void requireWithin(String name, String value) {

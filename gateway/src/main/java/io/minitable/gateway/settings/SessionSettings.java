@@ -1,5 +1,6 @@
 package io.minitable.gateway.settings;
 
+import io.minitable.protocol.SqlRole;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -34,17 +35,26 @@ public final class SessionSettings {
     /** What RESET goes back to, and the read-only values. */
     private final Map<String, String> initial = new HashMap<>();
 
-    private final Ceilings ceilings;
     private final Map<String, String> reported = new HashMap<>();
+    private Ceilings ceilings;
     private Snapshot current = new Snapshot(Map.of(), Map.of());
     private boolean unreportedChanges = true;
     private boolean isIsolationFixed;
     private @Nullable Parsed parsed;
 
     /** Starts from the settings of the user's role. Unless that is an admin's, its limits cannot be lifted. */
-    SessionSettings(Map<String, String> ofRole, boolean isAdmin) {
-        initial.putAll(ofRole);
-        ceilings = isAdmin ? Ceilings.NONE : new Ceilings(ofRole);
+    SessionSettings(SqlRole role) {
+        initial.putAll(role.getSettingsMap());
+        ceilings = Ceilings.of(role);
+    }
+
+    /** Takes the ceilings that the user's role has now. */
+    public void follow(SqlRole role) {
+        Ceilings present = Ceilings.of(role);
+        if (!present.equals(ceilings)) {
+            ceilings = present;
+            parsed = null;
+        }
     }
 
     /** The form in which a value is kept and shown. Throws if no session could set it. */
@@ -73,7 +83,7 @@ public final class SessionSettings {
     /** A null value is the initial one. */
     public void set(String name, @Nullable String value, boolean local) {
         Setting setting = settable(name, Objects.requireNonNullElse(value, ""));
-        String shown = allowed(setting, value == null ? initialValue(setting) : value);
+        String shown = value == null ? initialValue(setting) : allowed(setting, value);
         if (isIsolationFixed && setting.name().equals(KnownSettings.ISOLATION) && !shown.equals(get(name))) {
             throw IN_TRANSACTION.error("SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
         }
@@ -121,10 +131,10 @@ public final class SessionSettings {
         Setting setting = KnownSettings.find(name);
         String key = setting == null ? name.toLowerCase(Locale.ROOT) : setting.name();
         String value = current.local().getOrDefault(key, current.session().get(key));
-        if (value != null) {
-            return Optional.of(value);
+        if (setting == null) {
+            return Optional.ofNullable(value == null ? initial.get(key) : value);
         }
-        return Optional.ofNullable(setting == null ? initial.get(key) : initialValue(setting));
+        return Optional.of(ceilings.cap(key, value == null ? initialValue(setting) : value));
     }
 
     /** The name as SHOW heads its column. */
@@ -182,6 +192,7 @@ public final class SessionSettings {
     public Duration changeTimeout() {
         String name = KnownSettings.STATEMENT_TIMEOUT;
         boolean chosen = initial.containsKey(name)
+                || ceilings.byName().containsKey(name)
                 || current.session().containsKey(name)
                 || current.local().containsKey(name);
         return chosen ? statementTimeout() : Duration.ZERO;

@@ -20,7 +20,7 @@ public final class StartupSettings {
     private StartupSettings() {}
 
     public static SessionSettings read(SqlRole role, String database, Map<String, String> parameters) {
-        SessionSettings settings = new SessionSettings(role.getSettingsMap(), role.getKind() == SqlRole.Kind.ADMIN);
+        SessionSettings settings = new SessionSettings(role);
         Matcher name = DATABASE_NAME.matcher(database);
         if (!name.matches()) {
             throw new SqlState("3D000")
