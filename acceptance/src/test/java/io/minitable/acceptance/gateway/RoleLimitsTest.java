@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;

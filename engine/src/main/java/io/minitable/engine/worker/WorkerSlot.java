@@ -3,11 +3,13 @@ package io.minitable.engine.worker;
 import io.minitable.core.SqlState;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A place for one worker, which is started when a session needs it and ended when none does. */
@@ -23,6 +25,11 @@ final class WorkerSlot implements AutoCloseable {
     private final Duration idleLimit;
     private final boolean staysWarm;
     private final Set<Long> sessions = new HashSet<>();
+
+    /** Those that were in the worker when it was retired. */
+    private final Set<Long> stragglers = new HashSet<>();
+
+    private @Nullable WorkerProcess retired;
     private @Nullable WorkerProcess worker;
     private @Nullable Future<?> idleEnd;
     private boolean isWorn;
@@ -48,6 +55,12 @@ final class WorkerSlot implements AutoCloseable {
     }
 
     private WorkerProcess running() {
+        if (isWorn && (retired == null || retired.isOver())) {
+            retired = worker;
+            stragglers.clear();
+            stragglers.addAll(sessions);
+            worker = null;
+        }
         if (worker == null || worker.isOver()) {
             sessions.clear();
             isWorn = false;
@@ -71,9 +84,13 @@ final class WorkerSlot implements AutoCloseable {
     /**
      * Ends a session.
      *
-     * @param foundNoRoom if so, the worker is replaced once it is free, since its allocators keep what they have mapped
+     * @param foundNoRoom if so, the worker ends with its last session, since its allocators keep what they have mapped and
+     *     DuckDB may have harmed its memory. It takes no new ones, unless an earlier such worker is still in use.
      */
     synchronized void leave(long session, boolean foundNoRoom) {
+        if (stragglers.remove(session) && stragglers.isEmpty() && retired != null) {
+            retired.kill();
+        }
         WorkerProcess left = worker;
         if (!sessions.remove(session) || left == null || isClosed) {
             return;
@@ -101,7 +118,7 @@ final class WorkerSlot implements AutoCloseable {
         if (isClosed || !busy.isWorkingFor(session)) {
             return;
         }
-        if (waits == MAX_CANCEL_WAITS || Set.of(session).containsAll(sessions)) {
+        if (waits == MAX_CANCEL_WAITS || Set.of(session).containsAll(busy.equals(retired) ? stragglers : sessions)) {
             busy.kill();
         } else {
             timer.schedule(() -> watch(busy, session, waits + 1), CANCEL_PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
@@ -110,14 +127,13 @@ final class WorkerSlot implements AutoCloseable {
 
     @Override
     public void close() {
-        WorkerProcess last;
+        List<WorkerProcess> last;
         synchronized (this) {
             isClosed = true;
-            last = worker;
+            last = Stream.concat(Stream.ofNullable(worker), Stream.ofNullable(retired))
+                    .toList();
         }
-        if (last != null) {
-            last.kill();
-            last.ended().join();
-        }
+        last.forEach(WorkerProcess::kill);
+        last.forEach(process -> process.ended().join());
     }
 }

@@ -10,7 +10,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowScan;
 import io.minitable.protocol.RowBatch;
-import io.minitable.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,9 +121,6 @@ class EngineWorkersTest {
     }
 
     @Test
-    @KnownBug(
-            value = "queries share a worker in which DuckDB has run out of memory",
-            failsWith = "the worker that ran out")
     void aWorkerThatRanOutOfMemoryTakesNoNewQuery() {
         try (WorkerSession neighbour = workers.session();
                 WorkerSession next = workers.session()) {
@@ -135,6 +131,12 @@ class EngineWorkersTest {
             }
             next.queryValues("SELECT 1");
             assertThat(processes()).as("not only the worker that ran out").isNotEqualTo(List.of(shared));
+
+            assertThat(neighbour.queryValues("SELECT 2").next()).containsExactly(2);
+            assertThat(shared.isAlive()).isTrue();
+            neighbour.close();
+            shared.onExit().join();
+            assertThat(next.queryValues("SELECT 3").next()).containsExactly(3);
         }
     }
 

@@ -1,8 +1,8 @@
 package io.minitable.gateway.settings;
 
-import io.minitable.protocol.SqlRole;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.SqlRole;
 import java.time.Duration;
 import java.util.Map;
 

@@ -1,9 +1,9 @@
 package io.minitable.gateway.settings;
 
-import io.minitable.protocol.SqlRole;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.SqlRole;
 import io.minitable.sql.execute.ReadSettings;
 import io.minitable.sql.value.TimeZones;
 import java.time.Duration;
