@@ -1,16 +1,18 @@
-# A recovered table gave an older row in one simulator run
+# A recovered table lacked writes, and nothing said so
 
-**Found by** the simulator: seed 31000107, one of 1,500, on a build between commits f84f1ed8 and 1445afe7. Later builds take other steps with that seed.
+**Found by** the simulator: seed 31000107, one of 1,500, on a build between commits f84f1ed8 and 1445afe7.
 
-**How it showed.** The judge said `key 0 of table 23125392648: no row at the time explains Read[...]`.
+**How it showed.** Every node's disk was copied. A key was then updated and deleted, and its table was truncated. The nodes came back from the copies, but one remembered the later catalog,
+so the old generation was listed in `kept_data`. Once it was recovered, the key had its value from the time of the copies, and `minitable.lost_writes` was empty. A staged test confirmed that, for `DROP TABLE` too.
 
-**What its replay shows.** Every node's disk was copied at about 10 s. The key was then updated twice and deleted, and its table was truncated at 15 s. At 32 s all eleven
-nodes came back from the copies. Nodes still remembered the later catalog, so the old generation was listed in `kept_data` as one whose truncation was forgotten. Once it was recovered,
-the key had its value from the time of the copies.
+**Cause.** Only witnesses listed losses, and those had gone back too. But the forgotten end is evidence itself: it seals the tablets, so unsealed ones are from before it.
 
-**Cause.** All the disks that had the three later writes went back together, which loses them. No loss was listed, since the witnesses of that generation had gone back too.
-The judge excuses only what is listed, so it failed. This reading is from the steps and the logs, and was not confirmed by a staged test.
+**Fix.** `recover_table` lists a loss for such a table before it puts it back, and says so in a notice. `kept_data` warns beforehand.
 
-**Left.** The forgotten truncation is itself evidence that the generation went on. `recover_table` could list a loss from the copies' last write, or say so in a notice.
+**Considered.** Beginning the loss at the replicas' last write. They may have been written again since they came back, which would hide the lost writes. So it begins in 1970.
 
-**Test.** None.
+**Cost.** The loss is listed though there is none if the table was not written after the copies, or if its seal never reached the tablets. Nothing that is left tells those apart.
+
+**Left.** If the controllers forgot both that a table was made and that it ended, it is kept as one whose making was forgotten, and no loss is listed.
+
+**Test.** `RecoveredTableTest`.

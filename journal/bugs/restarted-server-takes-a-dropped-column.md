@@ -10,9 +10,16 @@
 
 **Options that lost.** Refusing writes until there is a catalog would make them need the controllers. A catalog on each node's disk misses the server that was down during the change.
 
-**Cost.** One log entry for each tablet and `ALTER TABLE`, also once after the upgrade, and the schema in each such tablet's record.
+`ALTER TABLE` at first did not wait for that entry, so servers that stopped just after it still took the values. Leaders now report what they have logged, and it waits for all.
+A drop fails with `40003` if one has not within 20 s. Other changes wait only for tablets that have a leader.
 
-**What is left.** `ALTER TABLE` does not wait for that entry. A tablet that has no leader from then until its servers restart without controllers still takes such values.
+**The same kind,** found by review. A tablet server confirmed a catalog before it had saved it, or though it could not, and after a restart vouched to a gateway for the older one on its disk.
+A change that does without a gateway's word now counts only on saved catalogs. A failed save is tried again at each heartbeat.
 
-**Test.** `ClientWritesTest.aServerThatHasNoCatalogYetRefusesValuesForADroppedColumn`.
-`aTabletThatStoppedAsAColumnWasDroppedRefusesValuesForIt` is expected to fail.
+**Cost.** One log entry for each tablet and `ALTER TABLE`, also once after the upgrade, and the schema in each such tablet's record. Each `ALTER TABLE` takes up to a tick longer, which was not measured.
+Each node makes one more call for each version of the catalog.
+
+**What is left.** A tablet that has no leader while a column is added, and whose servers then restart without controllers, does not fill in that column's default for a table that was opened before.
+
+**Test.** `DroppedColumnTest`, which replaces an expected failure that had no controllers to wait. `CutOffGatewayTest.serversThatHaveNotSavedAChangeDoNotCount`.
+`ClientWritesTest.aServerThatHasNoCatalogYetRefusesValuesForADroppedColumn`.

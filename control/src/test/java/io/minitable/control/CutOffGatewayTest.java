@@ -97,6 +97,19 @@ class CutOffGatewayTest {
         assertThat(mayBeginStatements()).isTrue();
     }
 
+    /** After a restart they would vouch for the catalog on their disks. */
+    @Test
+    void serversThatHaveNotSavedAChangeDoNotCount() {
+        List<Node> failing = List.of(cluster.node("t1"), cluster.node("t2"));
+        failing.forEach(node -> node.memory.failSaves(true));
+        cutOff("far");
+
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+
+        failing.forEach(node -> node.memory.failSaves(false));
+        cluster.assertRefused(client.dropRole("ada"), SqlState.UNDEFINED_OBJECT);
+    }
+
     @Test
     void aNewLeaderKnowsWhatTheDeadHadConfirmed() {
         List.of("far", "t4", "t5").forEach(name -> cluster.node(name).crash());

@@ -92,6 +92,7 @@ final class ModelTablets {
 
     final class Server {
         final VirtualProcess process;
+        private final Cluster cluster;
         final Set<Long> replicas;
         final Set<Long> setAside = new LinkedHashSet<>();
 
@@ -108,6 +109,7 @@ final class ModelTablets {
 
         Server(VirtualProcess process, Cluster cluster, Set<Long> replicas) {
             this.process = process;
+            this.cluster = cluster;
             this.replicas = replicas;
             this.controllers = new ControllerChannel(process, cluster);
             this.bootId = process.random().nextLong();
@@ -262,10 +264,14 @@ final class ModelTablets {
                     .build();
         }
 
-        private static TabletReport leaderReport(Group group) {
+        private TabletReport leaderReport(Group group) {
             return TabletReport.newBuilder()
                     .setTablet(group.tablet)
                     .setTerm(group.term)
+                    .setAlteredVersion(cluster.catalog()
+                            .table(group.tablet.getTableId())
+                            .map(table -> table.descriptor().getAlteredVersion())
+                            .orElse(0L))
                     .setBytes(group.bytes)
                     .setWritesPerSecond(group.writesPerSecond)
                     .setSizeSplitKey(group.splitKey)

@@ -276,20 +276,6 @@ class ClientWritesTest {
 
     @Test
     @KnownBug(
-            value = "A tablet that stops before it has logged a DROP COLUMN takes values for it until it has a catalog",
-            failsWith = "a value for a dropped column")
-    void aTabletThatStoppedAsAColumnWasDroppedRefusesValuesForIt() {
-        publish(SCHEMA.withColumn(2, SCHEMA.columns().get(2).asDropped(2)));
-        cluster.servers.forEach(Server::losePower);
-        cluster.servers.forEach(Server::restart);
-
-        assertThat(outcomes(table.writeAll(List.of(put(0)))))
-                .as("a value for a dropped column")
-                .containsExactly("42703");
-    }
-
-    @Test
-    @KnownBug(
             value = "A server forgets the attempts that it turned away when it restarts",
             failsWith = "the row of a refused write")
     void aCopyOfAnAttemptThatWasTurnedAwayIsNotAppliedAfterARestart() {

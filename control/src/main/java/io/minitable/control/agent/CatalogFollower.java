@@ -43,6 +43,8 @@ final class CatalogFollower {
     private final Worker disk;
     private CatalogState remembered;
     private CompletableFuture<Void> saved = Futures.done();
+    private long savedVersion;
+    private long unsavedVersion;
     private long clusterId = NodeMemory.NO_CLUSTER;
     private int pollGeneration;
     private boolean reading;
@@ -54,6 +56,7 @@ final class CatalogFollower {
         this.memory = memory;
         this.disk = disk;
         this.remembered = memory.catalog();
+        this.savedVersion = remembered.getVersion();
         this.loop = loop;
         this.controllers = controllers;
     }
@@ -65,6 +68,10 @@ final class CatalogFollower {
     /** The last catalog that this node had. One from before a restart is not used, since it may be any age. */
     CatalogState remembered() {
         return remembered;
+    }
+
+    boolean isSaved() {
+        return savedVersion == remembered.getVersion();
     }
 
     void subscribe(Loop listenerLoop, Consumer<Catalog> listener) {
@@ -80,6 +87,9 @@ final class CatalogFollower {
     /** Takes a heartbeat's news. A newer version means that the poll is stuck at a paused leader, or has not begun. */
     void follow(long joinedClusterId, long leaderVersion) {
         clusterId = joinedClusterId;
+        if (saved.isDone() && !isSaved()) {
+            remember(remembered);
+        }
         if (leaderVersion > current.version()) {
             poll(++pollGeneration);
         }
@@ -129,6 +139,7 @@ final class CatalogFollower {
                 .setKnownVersion(current.version())
                 .setWait(wait)
                 .setNodeId(nodeId)
+                .setSavedVersion(savedVersion)
                 .build();
     }
 
@@ -153,12 +164,21 @@ final class CatalogFollower {
         remembered = newer;
         saved = saved.thenCompose(_ -> newer.getVersion() < remembered.getVersion()
                         ? Futures.done()
-                        : disk.run(() -> memory.saveCatalog(newer)))
+                        : disk.run(() -> memory.saveCatalog(newer)).thenRun(() -> confirmSaved(newer)))
                 .exceptionallyCompose(failure -> {
-                    LOG.warn(
-                            "The catalog cannot be saved: {}",
-                            MinitableException.from(failure).getMessage());
+                    if (unsavedVersion != newer.getVersion()) {
+                        unsavedVersion = newer.getVersion();
+                        LOG.warn(
+                                "The catalog cannot be saved, and will be tried again: {}",
+                                MinitableException.from(failure).getMessage());
+                    }
                     return Futures.done();
                 });
+    }
+
+    /** A change may be waiting for that, and the read tells the controllers sooner than the next heartbeat. */
+    private void confirmSaved(CatalogState state) {
+        savedVersion = state.getVersion();
+        var _ = refresh();
     }
 }

@@ -115,7 +115,7 @@ public final class NodeAgent implements Cluster, Role {
         }
     }
 
-    /** A catalog from before a restart will do: it has all that this node has confirmed. */
+    /** A catalog from before a restart will do: the controllers count only on what this node has saved. */
     private CompletableFuture<ReadCatalogResponse> testify(ReadCatalogRequest request) {
         CatalogState last = catalog.remembered();
         if (last.getVersion() == 0) {
@@ -168,6 +168,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setClock(clock.latest())
                 .setCatalogVersion(catalog.current().version())
                 .setRememberedVersion(catalog.remembered().getVersion())
+                .setUnsaved(!catalog.isSaved())
                 .addAllSetAside(setAside)
                 .setYetToLook(!lookedAside)
                 .putAllDetours(environment.rpc().detours())

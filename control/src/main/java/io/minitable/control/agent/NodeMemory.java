@@ -36,6 +36,11 @@ public interface NodeMemory {
     final class OnHeap implements NodeMemory {
         private long clusterId = NO_CLUSTER;
         private CatalogState catalog = CatalogState.getDefaultInstance();
+        private boolean failing;
+
+        public void failSaves(boolean fails) {
+            failing = fails;
+        }
 
         public OnHeap copy() {
             OnHeap copy = new OnHeap();
@@ -60,7 +65,10 @@ public interface NodeMemory {
         }
 
         @Override
-        public void saveCatalog(CatalogState newer) {
+        public void saveCatalog(CatalogState newer) throws IOException {
+            if (failing) {
+                throw new IOException("the disk fails");
+            }
             catalog = newer;
         }
 

@@ -185,6 +185,11 @@ public final class HistoryKeeper implements ControlPlugin {
     }
 
     @Override
+    public CompletableFuture<?> listLoss(LostWrites loss) {
+        return take(HistoryReport.newBuilder().addLosses(loss).build());
+    }
+
+    @Override
     public List<LostWrites> lossesAfter(long tableId, KeyRange keys, Lineage lineage) {
         TableWitness witness = witnessByTable.get(tableId);
         return witness == null ? List.of() : witness.forksFrom(keys, lineage);

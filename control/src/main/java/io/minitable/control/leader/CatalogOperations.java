@@ -268,7 +268,8 @@ final class CatalogOperations {
                 shards);
     }
 
-    OperationResponse awaitGateways(long requestId) {
-        return waits.awaitGateways(requestId, false);
+    OperationResponse awaitGateways(long requestId, String notice) {
+        OperationResponse response = waits.awaitGateways(requestId, false);
+        return response.getDone() ? Operation.done(notice) : response;
     }
 }

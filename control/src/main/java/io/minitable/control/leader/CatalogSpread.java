@@ -21,7 +21,7 @@ import java.util.function.LongPredicate;
 /**
  * Knows when no gateway can begin a statement under an older catalog any more. That is so once each has said that it has the
  * newer one. One that is silent holds a {@link CatalogLease}, which it renews with the controllers or with a quorum of tablet
- * servers. So it is so too once fewer servers than that are behind, and a lease has had time to run out.
+ * servers. So it is so too once fewer servers than that lack it on their disks, and a lease has had time to run out.
  */
 final class CatalogSpread {
     /** With room for clocks that run at different rates. */
@@ -73,7 +73,8 @@ final class CatalogSpread {
         }
         LongPredicate isBehind = id -> nodes.catalogVersion(id) < version;
         if (!otherGateways(isBehind).isEmpty()) {
-            if (!misledGateways(isBehind).isEmpty()) {
+            if (!misledGateways(isBehind, id -> nodes.savedVersion(id) < version)
+                    .isEmpty()) {
                 return false;
             }
             long sinceNanos = unrenewableSinceNanos.computeIfAbsent(version, _ -> term.nowNanos());
@@ -104,7 +105,11 @@ final class CatalogSpread {
      * one counts only if those servers could commit its writes, in case it was drained unheard and still runs.
      */
     List<NodeRef> misledGateways(LongPredicate isAmong) {
-        List<NodeRef> gateways = otherGateways(isAmong);
+        return misledGateways(isAmong, isAmong);
+    }
+
+    private List<NodeRef> misledGateways(LongPredicate isUnaware, LongPredicate isAmong) {
+        List<NodeRef> gateways = otherGateways(isUnaware);
         if (gateways.isEmpty() || present(NodeRole.TABLET, isAmong).size() < quorum()) {
             return List.of();
         }

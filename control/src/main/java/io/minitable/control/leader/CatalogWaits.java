@@ -3,14 +3,17 @@ package io.minitable.control.leader;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +41,7 @@ final class CatalogWaits {
     private final TableLifecycle lifecycle;
     private final CatalogSpread spread;
     private final ByRequest<Wait> waits = new ByRequest<>();
+    private final ByRequest<Long> alteredVersions = new ByRequest<>();
 
     CatalogWaits(Term term, NodeTracker nodes, TabletTracker tablets, TableLifecycle lifecycle, CatalogSpread spread) {
         this.term = term;
@@ -136,7 +140,40 @@ final class CatalogWaits {
                                     + " have not heard",
                             "Do not use the name again until they are back in touch, or stopped.");
                 });
-        return Operation.done();
+        return awaitLoggedColumns(requestId, change.getAlterTable());
+    }
+
+    /** A server has no catalog after a restart, so each tablet has to have the columns in its own log. */
+    private OperationResponse awaitLoggedColumns(long requestId, AlterTable change) {
+        Optional<Catalog.Table> table = term.state().catalog().table(change.getTable());
+        if (table.isEmpty()) {
+            return Operation.done();
+        }
+        long version = alteredVersions.of(requestId, table.get().descriptor()::getAlteredVersion);
+        boolean drops = countDropped(change.getAfter()) > countDropped(change.getBefore());
+        Optional<String> obstacle = term.directory().table(table.get().id()).orElseThrow().tablets().stream()
+                .map(TabletEntry::getTablet)
+                .filter(tablet -> !tablet.getFrozen()
+                        && tablets.status(tablet.getTabletId()).report().getAlteredVersion() < version)
+                .filter(tablet -> drops || tablets.leader(tablet).isPresent())
+                .map(tablet ->
+                        "tablet " + tablet.getTabletId() + " has not recorded the change " + tablets.troubles(tablet))
+                .findFirst();
+        if (obstacle.isPresent() && isWithin(PATIENCE, requestId)) {
+            return Operation.waiting(obstacle.get());
+        }
+        if (obstacle.isPresent() && drops) {
+            throw SqlState.OUTCOME_UNKNOWN.error(
+                    "the column is gone, but " + obstacle.get(),
+                    "Until it has, it may take values for the column from Java clients that opened the table before.");
+        }
+        return Operation.done(obstacle.orElse(""));
+    }
+
+    private static long countDropped(SchemaDescriptor schema) {
+        return schema.getColumnsList().stream()
+                .filter(ColumnDescriptor::getDropped)
+                .count();
     }
 
     private OperationResponse awaitTablets(long requestId, CatalogChange change, long tableId) {

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.ControlState;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -8,10 +9,12 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletReplicaReport;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
@@ -99,6 +102,9 @@ final class KeptDataKeeper {
                 .setTableId(tableId)
                 .addAllNodes(holders)
                 .setDetail(kept.map(KeptTable::getReason).orElse("no node remembers its name or its columns")
+                        + (kept.filter(KeptDataKeeper::hadEnded).isPresent()
+                                ? ", so what is left may lack its last writes"
+                                : "")
                         + (holders.isEmpty() ? "; no server has reported a replica; " : "; ")
                         + advice)
                 .build();
@@ -111,20 +117,54 @@ final class KeptDataKeeper {
                         .setTableId(tableId)));
     }
 
-    CompletableFuture<Operation> recover(long requestId, RecoverTable request) {
+    /** Gives the notice for the operator. */
+    CompletableFuture<String> recover(long requestId, RecoverTable request, long nowMicros) {
         ControlCommand.RestoreTable.Builder command =
                 ControlCommand.RestoreTable.newBuilder().setRequestId(requestId).setTable(request);
         if (term.state().resultOf(requestId).isPresent()) {
-            return commit(ControlCommand.newBuilder().setRestoreTable(command));
+            return restore(command);
         }
-        TableDescriptor table =
-                term.state().catalog().requireKeptTable(request.getTableId()).getTable();
+        KeptTable kept = term.state().catalog().requireKeptTable(request.getTableId());
         if (!nodes.hasHeardEveryone()) {
             throw term.tryAgain();
         }
-        return commands.inspect(nodes, tablets, replica -> replica.getTableId() == table.getId())
-                .thenCompose(found -> commit(
-                        ControlCommand.newBuilder().setRestoreTable(command.addAllTablets(tiling(table, found)))));
+        return commands.inspect(nodes, tablets, replica -> replica.getTableId() == request.getTableId())
+                .thenCompose(found -> {
+                    command.addAllTablets(tiling(kept.getTable(), found));
+                    return hadEnded(kept) ? listLoss(request.getTableId(), nowMicros) : Futures.done();
+                })
+                .thenCompose(_ -> restore(command));
+    }
+
+    private static boolean hadEnded(KeptTable kept) {
+        return kept.getReason().equals(ControlState.FORGOTTEN_END);
+    }
+
+    /**
+     * The end of a table seals its tablets, so unsealed ones are old copies unless the seal never reached them. Their witnesses went
+     * back with the controllers, and they may have been written since, so nothing says where the loss begins.
+     */
+    private CompletableFuture<Void> listLoss(long tableId, long nowMicros) {
+        LostWrites loss = LostWrites.newBuilder()
+                .setTableId(tableId)
+                .setKeys(Messages.of(KeyRange.ALL))
+                .setTo(nowMicros)
+                .addNotes("it was recovered from replicas that know nothing of its drop or truncation; if they are old"
+                        + " copies, they lack what was written between the copy and that")
+                .build();
+        return CompletableFuture.allOf(term.state().plugins().stream()
+                .map(plugin -> plugin.listLoss(loss))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<String> restore(ControlCommand.RestoreTable.Builder command) {
+        long tableId = command.getTable().getTableId();
+        return commit(ControlCommand.newBuilder().setRestoreTable(command))
+                .thenApply(_ -> term.state().plugins().stream()
+                                .allMatch(plugin -> plugin.listedLosses(tableId, KeyRange.ALL)
+                                        .isEmpty())
+                        ? ""
+                        : "the table may lack acknowledged writes; see minitable.lost_writes");
     }
 
     /** The newest descriptor for each start key. Together they have to hold every key. */

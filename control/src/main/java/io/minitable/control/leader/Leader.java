@@ -220,7 +220,7 @@ public final class Leader {
     }
 
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {
-        nodes.noteCatalog(request.getNodeId(), request.getKnownVersion());
+        nodes.noteCatalog(request.getNodeId(), request.getKnownVersion(), request.getSavedVersion());
         return polls.read(request);
     }
 
@@ -320,8 +320,8 @@ public final class Leader {
             case UNDRAIN_NODE -> drains.undrain(requestId, request.getUndrainNode());
             case FORCE_TABLET -> forcedRecovery.begin(requestId, request.getForceTablet());
             case RECOVER_TABLE ->
-                kept.recover(requestId, request.getRecoverTable())
-                        .thenApply(_ -> () -> catalogOperations.awaitGateways(requestId));
+                kept.recover(requestId, request.getRecoverTable(), time.nowMicros())
+                        .thenApply(notice -> () -> catalogOperations.awaitGateways(requestId, notice));
             case DISCARD_TABLE -> kept.discard(requestId, request.getDiscardTable());
             case SPLIT_SHARD, MERGE_SHARDS, WITHDRAW, OPERATION_NOT_SET ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");

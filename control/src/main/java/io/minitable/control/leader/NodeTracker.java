@@ -44,6 +44,7 @@ final class NodeTracker {
     private final Map<Long, TabletServerReport> vitals = new LinkedHashMap<>();
     private final Map<Long, HeartbeatRequest> heartbeats = new LinkedHashMap<>();
     private final Map<Long, Long> catalogVersions = new HashMap<>();
+    private final Map<Long, Long> savedVersions = new HashMap<>();
     private final Set<Long> reportedDown = new HashSet<>();
     private final SlowServers slowServers = new SlowServers();
     private long listeningSinceNanos;
@@ -70,7 +71,10 @@ final class NodeTracker {
         NodeDescription description = heartbeat.getNode();
         heartbeats.put(description.getNode().getId(), heartbeat);
         NodeRef node = description.getNode();
-        noteCatalog(node.getId(), heartbeat.getCatalogVersion());
+        noteCatalog(
+                node.getId(),
+                heartbeat.getCatalogVersion(),
+                heartbeat.getUnsaved() ? 0 : heartbeat.getRememberedVersion());
         if (isRegisteredAs(description)) {
             lastHeardNanos.put(node.getId(), term.nowNanos());
             if (!heartbeat.getYetToLook() && !hasListedFiles(node.getId())) {
@@ -87,11 +91,21 @@ final class NodeTracker {
     }
 
     /** A node never goes back to an older catalog: after a restart it has none until it is given the newest. */
-    void noteCatalog(long nodeId, long version) {
+    void noteCatalog(long nodeId, long version, long savedVersion) {
+        note(catalogVersions, nodeId, version);
+        note(savedVersions, nodeId, savedVersion);
+    }
+
+    private void note(Map<Long, Long> versions, long nodeId, long version) {
         if (term.state().nodes().node(nodeId).isPresent()
                 && term.state().catalog().accountsFor(version)) {
-            catalogVersions.merge(nodeId, version, Math::max);
+            versions.merge(nodeId, version, Math::max);
         }
+    }
+
+    /** What the node would still know after a restart. */
+    long savedVersion(long nodeId) {
+        return savedVersions.getOrDefault(nodeId, 0L);
     }
 
     long catalogVersion(long nodeId) {
@@ -169,6 +183,7 @@ final class NodeTracker {
         vitals.remove(nodeId);
         heartbeats.remove(nodeId);
         catalogVersions.remove(nodeId);
+        savedVersions.remove(nodeId);
         reportedDown.remove(nodeId);
     }
 

@@ -7,6 +7,7 @@ import io.minitable.protocol.Lineage;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,11 @@ public interface ControlPlugin {
     /** The losses of these keys' writes that it has listed. */
     default List<LostWrites> listedLosses(long tableId, KeyRange keys) {
         return List.of();
+    }
+
+    /** Commits a loss to its list, if it keeps one. */
+    default CompletableFuture<?> listLoss(LostWrites loss) {
+        return Futures.done();
     }
 
     /** The losses that it would list if these keys went on from that lineage. */

@@ -28,6 +28,9 @@ public final class ControlState {
     /** Of commands. It rises with any change to what one does, and the old rules stay, as a {@link Release}. */
     public static final int FORMAT_VERSION = 2;
 
+    /** The reason of a kept table that had ended. Catalogs store it, so it never changes. */
+    public static final String FORGOTTEN_END = "the controllers forgot that it was dropped or truncated";
+
     private static final int SNAPSHOT_FORMAT = 1;
 
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */

@@ -47,7 +47,7 @@ final class ForgottenHistory {
             if (remembered.gaveOut(table.id())
                     && remembered.table(table.id()).isEmpty()
                     && remembered.keptTable(table.id()).isEmpty()) {
-                takeOutOfService(table.descriptor(), "the controllers forgot that it was dropped or truncated");
+                takeOutOfService(table.descriptor(), ControlState.FORGOTTEN_END);
             }
         }
         recallNames(remembered);

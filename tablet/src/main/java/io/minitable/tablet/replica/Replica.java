@@ -264,7 +264,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (applied.child() != null) {
             group().split(index, applied.child().id(), replicas.add(applied.child()));
         }
-        if (Tablet.reshapes(command)) {
+        if (Tablet.reshapes(command) || command.hasColumns()) {
             replicas.changed();
         }
         return applied.writes();

@@ -95,7 +95,8 @@ public final class Loads {
         Load load = load(replica.id());
         TabletReport.Builder report = TabletReport.newBuilder()
                 .setTablet(replica.descriptor())
-                .setTerm(replica.group().term());
+                .setTerm(replica.group().term())
+                .setAlteredVersion(replica.tablet().record().getColumns().getAlteredVersion());
         // Figures from before a split would have the tablet split again.
         if (load.size != null && load.size.range().equals(replica.range())) {
             report.setMeasured(true).setBytes(load.size.bytes()).setWritesPerSecond(load.reportedPerSecond);

@@ -1,0 +1,87 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.client.Write;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.GroupBatch;
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.cluster.Catalog;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A tablet server has no catalog after a restart until the controllers answer, so the tablets must know their columns themselves. */
+class DroppedColumnTest {
+    private static final Write PUT =
+            new Write(Mutation.Kind.PUT, Key.of(1L), Workload.SCHEMA.valueOf(List.of(1L, 1L)), 0);
+
+    private final SampleScene scene =
+            new SampleScene(2, Map.of("controller.repair_after", "5min", "tablet.tick", "1s"), "100%");
+    private final Catalog.Table before = scene.table();
+    private final List<SimulatedNode> servers = scene.cluster.nodes(NodeRole.TABLET);
+
+    @Test
+    void serversThatStopAsTheDropReturnsAndStartAloneRefuseItsValues() {
+        Table table = MinitableClient.on(
+                        scene.cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .table(before);
+        scene.world.await(table.write(PUT));
+
+        scene.world.await(dropValue());
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        servers.forEach(SimulatedNode::restart);
+
+        assertFails(table.write(PUT), SqlState.UNDEFINED_COLUMN);
+    }
+
+    @Test
+    void aDropThatATabletCannotLogDoesNotSucceed() {
+        holdReplication();
+
+        assertFails(dropValue(), SqlState.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aColumnCanBeAddedWhileATabletHasNoLeader() {
+        scene.replicas(1).subList(0, 2).forEach(SimulatedNode::crash);
+        scene.runSeconds(5);
+
+        CompletableFuture<String> added = alter(before.schema().withColumn(Column.of("added", ColumnType.BIGINT)));
+        scene.runSeconds(3);
+
+        assertThat(added).isCompleted();
+    }
+
+    private void holdReplication() {
+        scene.network.hold(packet ->
+                packet.message() instanceof GroupBatch && servers.contains(scene.cluster.node(packet.from())));
+    }
+
+    private CompletableFuture<String> dropValue() {
+        return alter(
+                before.schema().withColumn(1, before.schema().columns().get(1).asDropped(1)));
+    }
+
+    private CompletableFuture<String> alter(TableSchema after) {
+        return scene.cluster.control().alterTable(before, after, List.of());
+    }
+
+    private void assertFails(CompletableFuture<?> call, SqlState state) {
+        assertThatThrownBy(() -> scene.world.await(call))
+                .isInstanceOfSatisfying(
+                        MinitableException.class,
+                        error -> assertThat(error.state()).isEqualTo(state));
+    }
+}

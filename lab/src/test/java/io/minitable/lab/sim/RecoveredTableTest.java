@@ -1,0 +1,78 @@
+package io.minitable.lab.sim;
+
+import static io.minitable.lab.sim.SampleScene.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Key;
+import io.minitable.protocol.KeptData;
+import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.Messages;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code recover_table} says of the writes that a table may lack. */
+class RecoveredTableTest {
+    private static final long KEY = 40;
+
+    private final SampleScene scene = new SampleScene(2, Map.of(), "100%");
+    private final Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneThatEndedAndCameBackFromOldCopiesHasItsLossListed(boolean truncated) {
+        long tableId = scene.table().id();
+        backUp(scene.cluster.nodes().stream()
+                .filter(node -> node.role() != NodeRole.GATEWAY)
+                .toList());
+        long lostWrite = scene.put(KEY);
+        scene.world.await(
+                truncated
+                        ? scene.cluster.control().truncateTable(TABLE)
+                        : scene.cluster.control().dropTable(TABLE));
+        restore();
+
+        assertThat(kept().getFirst().getDetail()).contains("may lack its last writes");
+        assertThat(recover(tableId)).contains("minitable.lost_writes");
+
+        assertThat(scene.cluster.lostWrites()).singleElement().satisfies(loss -> {
+            assertThat(loss.getTableId()).isEqualTo(tableId);
+            assertThat(Messages.range(loss.getKeys()).contains(Key.of(KEY))).isTrue();
+            assertThat(lostWrite).isGreaterThan(loss.getFrom()).isLessThanOrEqualTo(loss.getTo());
+        });
+    }
+
+    @Test
+    void oneThatOnlyTheControllersForgotHasLostNothing() {
+        backUp(scene.cluster.nodes(NodeRole.CONTROLLER));
+        scene.workload.createTable("later", 1, 1);
+        restore();
+
+        assertThat(recover(kept().getFirst().getTableId())).isEmpty();
+
+        assertThat(scene.cluster.lostWrites()).isEmpty();
+    }
+
+    private void backUp(List<SimulatedNode> nodes) {
+        scene.runSeconds(2);
+        nodes.forEach(node -> backups.put(node, node.backUp()));
+    }
+
+    private void restore() {
+        scene.runSeconds(2);
+        backups.keySet().forEach(SimulatedNode::crash);
+        backups.forEach(SimulatedNode::restore);
+        scene.runSeconds(15);
+    }
+
+    private List<KeptData> kept() {
+        return scene.world.await(scene.cluster.control().listKeptData());
+    }
+
+    private String recover(long tableId) {
+        return scene.world.await(scene.cluster.control().recoverTable(tableId, "recovered"));
+    }
+}
