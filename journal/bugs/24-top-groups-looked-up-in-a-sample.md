@@ -20,7 +20,6 @@ The old limit of 10 alone would have let a top 30 through at 50%, with half of i
 
 **Cost.** These listings are refused, with the hint to give the other table a 100% sample.
 
-**Left.** A join on a unique column that is not the primary key cannot be told from a join to many rows for each group. It lists the sample's rows, as does an outer
-join that keeps the sampled table's rows.
+**Left.** An outer join that keeps the sampled table's rows lists the sample's. Joins on other unique columns were [mended later](checks-of-samples-miss-and-overreach.md).
 
 **Test.** `GeneratedPanelsTest.topGroupsLoseNoRowToAnotherSample`. 37 of its 45 panels failed before.

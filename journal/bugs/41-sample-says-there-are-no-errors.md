@@ -21,7 +21,7 @@ are answered otherwise. A subquery that takes a label from groups must find one,
 **Cost.** A `CASE` that guards a division with a text, such as `'n/a'`, is refused if some group's divisor is zero. So is a shown test of the sign of a difference of totals that is exactly zero.
 The checks make DuckDB run the last step, for a few milliseconds, which was not measured.
 
-**Left.** `coalesce(max(ts)::text, 'never')` and a group's `bool_or` still give the sample's value, with their notices. `NOT IN` groups that were cut by `rank()` is not checked for empty places.
+**Left.** Ties and words for NULL were [mended later](checks-of-samples-miss-and-overreach.md). A group's `bool_or` still gives the sample's value, with its notice. `NOT IN` groups that were cut by `rank()` is not checked for empty places.
 
 **Test.** In `GeneratedPanelsTest`, all 45 seeds of `aSampleNeverSaysThatThereAreNoErrors` and all 10 cases of `norDoesItSaySoInOtherWords` failed before.
 `guardsAndTestsThatFoundTheirRowsAreAnswered` holds the other side.

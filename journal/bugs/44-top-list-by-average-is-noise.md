@@ -16,6 +16,6 @@ With all the new refusals, on tables of 600,000 rows, the refused panels of `ben
 The second corpus stayed at 4.74% and 2.11%, which is over the aim of 2%, and the third at 0.92%.
 `LeadingGroupsTest` compares such lists with and without rounds, so it now runs them without this check.
 
-**Left.** Groups with a little over 10 sampled rows can still win by chance. `HAVING avg(x) > c` without a limit is listed, with the notice about few rows.
+**Left.** Groups with a little over 10 sampled rows can still win by chance. `HAVING avg(x) > c` and other orders were [mended later](checks-of-samples-miss-and-overreach.md).
 
 **Test.** `TopListsTest`, whose 8 refused cases were answered before.

@@ -1,14 +1,26 @@
-# The new checks of sample queries miss some forms, and refuse some fair ones
+# The new checks of sample queries missed some forms, and refused some fair ones
 
-**Found by** an independent tester (a model), who compared about 245 queries with the second release. All are open, with no fix tried and no test.
+**Found by** an independent tester (a model), who compared about 245 queries with the second release.
 
-| query on a 1% sample | what happens | lead |
+**Cause.** The checks matched shapes of syntax, and ran where a value was computed, not where it was shown.
+
+| on a 1% sample | what happened | fix |
 | --- | --- | --- |
-| `CASE WHEN count(*) FILTER (WHERE status = 200) < count(*) THEN 'errors' ELSE 'no errors' END`, and forms with `>=` or `coalesce(nullif(n, 0)::text, …)` | Says "no errors" with 30 unsampled ones. | `Witnesses` takes only `=` and `<>` between totals. |
-| `WITH t AS (SELECT host, avg(bytes) FROM docs GROUP BY 1 ORDER BY 2 DESC) SELECT * FROM t LIMIT 5`, and ranking by `min … DESC` or a distinct count | Thin groups win. | `CheckLimits` |
-| A top ten that is joined to another sample on `lower(hs.host) = t.host` | No rows of ten. | Probably `Lookups`, which needs the bare key. |
-| `count(DISTINCT)` of a boolean, by thin groups | 8. | It is not limited by the type, or by the count over all groups. |
-| The top five of `split_part(url, '/', 3)`, where `url` is the key and hosts have a long tail | Newly refused. | `LoneKeys` counts groups below `HAVING` and `LIMIT`. |
-| `SELECT host, avg(ok::int) = 1 … ORDER BY count(*) DESC LIMIT 3` | Newly refused. | `Witnesses.require` runs for every group, below the `LIMIT`. |
-| A sum over thin groups of `round(sum(bytes) / 1024.0, 2)` | Newly refused. | `GroupAggregates` ignores the size of the step. |
-| A top 100 by `ln(count(*))` or `-count(*)` | Newly refused. | `Meaning.favoursThinGroups` |
+| `count(*) FILTER (WHERE status = 200) < count(*)`, `min(s) = max(s)`, `avg(s) = 200` | "No errors", with 30 unsampled ones. | An estimate has a `Basis`, the conditions that its rows passed. If one has all the rows of another, a tie between them needs a witness, whatever the operator. |
+| `coalesce(nullif(n, 0)::text, 'no errors')`, `n::text = '0'`, `ln(1 + n) > 0` | The same. | A word that stands for NULL is a claim. A test of any other function of a total is computed again with one row in it. |
+| `ORDER BY avg(…)` in a subquery with the `LIMIT` outside, after a key that ties, or of a correlated subquery; `min … DESC` | Thin groups won. | A limit is moved down to its sort. An estimate has a `Lean`: it rises with its sampled rows, falls, or is extreme by chance. That is followed through arithmetic, and decides which orders are checked. |
+| A top 100 by `ln(count(*))` or `-count(*)` | Refused. | The same. |
+| `HAVING avg(x) > c` | 47 hosts where the source has none. | Refused if thin groups pass twice as often as others, and are over a quarter of those that pass. |
+| A top ten joined to another sample on `lower(hs.host) = t.host` | No rows of ten. | A listing of another table's rows that match top groups is refused if it finds none, or one for nearly each group. That also covers unique columns outside the key. |
+| `avg(ok::int) = 1 … ORDER BY count(*) DESC LIMIT 3`, and the top five of `split_part(url, '/', 3)` | Refused, for groups that were never shown. | `DeferChecks` moves these checks above limits, filters and joins. |
+| A sum over thin groups of `round(sum(bytes) / 1024.0, 2)` | Refused. | `Rounding` follows the most that a total can have lost. Only that is doubted, times the groups that a thin one stands for. |
+
+**Rejected on paper.** Refusing every tie between two estimates. Two days of 140 sampled rows tie once in 40 times, so a quarter of all "up or down" panels of a fortnight would be refused.
+
+**Cost.** Not timed. A condition on an average, and a listing of another table's rows for top groups, repeat the gateway's last step. The listing brings its sampled rows to the gateway, and is also refused where each
+group has many rows, of which few are sampled.
+
+**Left.** Ties are seen where one side's conditions are among the other's, so `ts > a` is not known to contain `ts > b`. A group's own `bool_or`, and a test of its own `max` that is shown, are the sample's, with their notices.
+A sort key such as `avg(…) IS NULL` needs its witness in every group.
+
+**Tests.** `GeneratedPanelsTest` (`norDoesItSaySoByATie`, `aGroupThatIsNotShownNeedsNoWitness`, and lookups by an expression), and new cases of `TopListsTest`, `GroupsOfOneKeyTest` and `DerivedEstimatesTest`.

@@ -8,6 +8,6 @@
 
 **Fix.** A total that has lost digits is marked, and a sum of such totals is checked for thin groups like any other aggregate of groups. Rounding that loses nothing, such as cents to two digits, is not marked.
 
-**Cost.** A sum of finely rounded totals of thin groups is refused too, since the sample does not show how small the true totals are. Round the sum instead.
+**Cost.** At first a sum of finely rounded totals was refused too. Now [only what rounding can have changed](checks-of-samples-miss-and-overreach.md) is doubted.
 
 **Test.** Four cases of `DerivedEstimatesTest.whatWouldMisleadIsRefused`, which failed before.

@@ -3,10 +3,13 @@ package io.minitable.sql.estimate;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Builtins;
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +44,11 @@ record Absence(List<Edge> edges) {
         return new Absence(List.of(new Edge(0, whole * LITTLE), new Edge(whole, whole * (1 - LITTLE))));
     }
 
+    /** An edge that one more row may move either way. */
+    private static Absence around(double tie) {
+        return new Absence(List.of(new Edge(tie, tie - LITTLE), new Edge(tie, tie + LITTLE)));
+    }
+
     /** Of an aggregate of sampled rows that is not scaled. */
     static Absence of(Aggregate aggregate) {
         if (!Numbers.isNumber(aggregate.type()) || aggregate.arguments().isEmpty()) {
@@ -50,6 +58,7 @@ record Absence(List<Edge> edges) {
         return switch (aggregate.name()) {
             case "avg" -> isFlag ? OF_SHARE : OF_TOTAL;
             case "max" -> OF_TOTAL;
+            case String name when Aggregates.SPREADS.contains(name) -> OF_TOTAL;
             case "min" -> isFlag ? new Absence(List.of(new Edge(1, 0))) : ONLY_NULL;
             default -> ONLY_NULL;
         };
@@ -70,7 +79,15 @@ record Absence(List<Edge> edges) {
                         .filter(Objects::nonNull)
                         .reduce(Absence::or)
                         .orElse(null);
-            default -> null;
+            default ->
+                Builtins.isStrict(call)
+                                && !call.type().equals(SqlType.BOOLEAN)
+                                && operands.stream()
+                                        .map(Read::meaning)
+                                        .allMatch(
+                                                operand -> !operand.kind().isEstimate() || operand.whenAbsent() != null)
+                        ? ONLY_NULL
+                        : null;
         };
     }
 
@@ -82,6 +99,13 @@ record Absence(List<Edge> edges) {
             return map(left, value -> arithmetic.applyAsDouble(value, constant.doubleValue()));
         } else if (operands.getFirst().scalar() instanceof Constant(Number constant, var _)) {
             return map(right, value -> arithmetic.applyAsDouble(constant.doubleValue(), value));
+        }
+        boolean isNested =
+                Basis.tieBetween(operands.getFirst(), operands.getLast()).isPresent();
+        if (isNested && operator.equals("-")) {
+            return around(0);
+        } else if (isNested && operator.equals("/")) {
+            return around(1).or(OF_TOTAL);
         }
         Optional<Edge> leftZero = zeroOf(left);
         Optional<Edge> rightZero = zeroOf(right);

@@ -1,7 +1,10 @@
 package io.minitable.sql.estimate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Relation;
@@ -19,6 +22,7 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
     Lineage apply(List<Scalar> conditions) {
         Lineage rows = reader.input();
         List<Scalar> rewritten = new ArrayList<>();
+        List<Scalar> contests = new ArrayList<>();
         Shape shape = rows.shape();
         boolean picksGroups = false;
         boolean picksByOwnEstimate = false;
@@ -46,10 +50,11 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
             picksGroups |= kind.compareTo(Kind.RANK) > 0 || kind == Kind.PADDING;
             picksByOwnEstimate |= read.meaning().isPerGroup();
             readsSample |= kind.isEstimate();
-            rewritten.add(
-                    read.meaning().isPerGroup()
-                            ? Variant.suspect(ThinGroups.doubtedForEachRow(read.scalar(), scaling))
-                            : read.scalar());
+            (isContest(read) ? contests : rewritten)
+                    .add(
+                            read.meaning().isPerGroup()
+                                    ? Variant.suspect(ThinGroups.doubtedForEachRow(read.scalar(), scaling))
+                                    : read.scalar());
         }
         Relation input = withSkippedGroupsFilled(conditions);
         if (picksGroups && rows.shape().isGroups()) {
@@ -60,17 +65,33 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         }
         Relation passed =
                 Conditions.filter(picksByOwnEstimate ? ThinGroups.doubtedForEachRow(input, scaling) : input, rewritten);
+        if (!contests.isEmpty()) {
+            passed = Conditions.filter(
+                    ThinGroups.passing(passed, requireNonNull(rows.support()), Scalars.and(contests)), contests);
+        }
         for (Scalar condition : conditions) {
             Optional<Long> places = placesKeptBy(condition);
             if (places.isPresent()) {
-                passed = ThinGroups.winners(passed, rows.support(), places.get(), scaling);
+                passed = ThinGroups.winners(passed, rows.support(), places.get(), List.of(), scaling);
             }
         }
         Optional<Probe.Test> lookup = Lookups.testOf(rows, conditions, reader, List.of());
         if (lookup.isPresent()) {
             passed = Lookups.tested(passed, lookup.get());
+        } else {
+            passed = Lookups.withMatchesTested(passed, rows, conditions, reader, List.of());
         }
         return new Lineage(passed, shape, rows.key(), rows.meanings(), readsSample, rows.support()).given(conditions);
+    }
+
+    /** Whether thin groups may pass the condition by chance, as they do one on their average. */
+    private boolean isContest(Read condition) {
+        return reader.input().shape().isGroups()
+                && reader.input().support() != null
+                && !scaling.rate().isWhole()
+                && condition.meaning().kind() == Kind.STATISTIC
+                && condition.meaning().favoursThinGroups(true)
+                && !Scalars.isVolatile(condition.scalar());
     }
 
     /** How many places of each ranking the condition keeps, if it keeps the first of a {@link Kind#CONTEST}. */

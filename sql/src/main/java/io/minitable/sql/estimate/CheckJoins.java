@@ -108,6 +108,10 @@ record CheckJoins(Estimator estimator) {
                 throw Refusal.KEY_OUTSIDE_SAMPLE.error();
             }
             rows = Lookups.tested(rows, lookup.get());
+        } else if (!isOnKey && join.kind() == JoinKind.INNER) {
+            rows = left.shape().isRows()
+                    ? Lookups.withMatchesTested(rows, left, conditions, reader, List.of(right))
+                    : Lookups.withMatchesTested(rows, right, conditions, reader, List.of(left));
         }
         joined = joined.with(rows);
         if (shape.isGroups() && condition.meaning().kind().compareTo(Kind.RANK) > 0) {

@@ -16,14 +16,19 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Decides what the first rows or groups of a sample stand for. Rows cannot be skipped, since most are not there. */
 record CheckLimits(Scaling scaling) {
     Lineage apply(Limit limit, Lineage input) {
         Shape shape = input.shape();
-        if (shape == Shape.COMPLETE || (limit.count() == Long.MAX_VALUE && limit.offset() == 0)) {
+        if (limit.count() == Long.MAX_VALUE && limit.offset() == 0) {
             return limited(limit, input);
+        }
+        if (shape == Shape.COMPLETE) {
+            return ofExactRows(limit, input);
         }
         if (shape.isGroups()) {
             return ofGroups(limit, input);
@@ -64,9 +69,10 @@ record CheckLimits(Scaling scaling) {
         if (!(input.relation() instanceof Sort sort && ranksFromTheTop(sort, input))) {
             Probe.Test test = limit.offset() > 0 ? Probe.Test.FILLED : Probe.Test.FILLED_IF_TESTED;
             Lineage first = limited(limit, ThinGroups.picked(input, test));
-            return input.relation() instanceof Sort sort && favoursThinGroups(sort, input)
-                    ? first.with(ThinGroups.winners(first.relation(), first.support(), limit.count(), scaling))
-                    : first;
+            return contestIn(input)
+                    .map(contest -> first.with(ThinGroups.winners(
+                            first.relation(), first.support(), limit.count(), contest.before, scaling)))
+                    .orElse(first);
         }
         Variable support = input.support();
         Lineage ranked =
@@ -79,16 +85,49 @@ record CheckLimits(Scaling scaling) {
         return limited(limit, ThinGroups.doubted(ranked)).with(Shape.LEADING_GROUPS);
     }
 
-    private static boolean favoursThinGroups(Sort sort, Lineage input) {
-        SortKey first = sort.keys().getFirst();
-        return first.value() instanceof Variable column
-                && input.meaningOf(column).favoursThinGroups(first.descending());
+    /** Rows that each have the estimates of a group of their own are a top list of those groups. */
+    private Lineage ofExactRows(Limit limit, Lineage input) {
+        if (scaling.rate().isWhole()
+                || contestIn(input).filter(contest -> contest.key.isPerGroup()).isEmpty()) {
+            return limited(limit, input);
+        }
+        Relation first = limited(limit, input.with(ThinGroups.doubtedForEachRow(input.relation(), scaling)))
+                .relation();
+        return input.with(new Filter(first, Variant.suspect(Constant.TRUE)));
+    }
+
+    /**
+     * A sort key that thin groups win by chance.
+     *
+     * @param before the keys before it, among whose ties it decides
+     */
+    private record Contest(Meaning key, List<Scalar> before) {}
+
+    private static Optional<Contest> contestIn(Lineage groups) {
+        List<Scalar> before = new ArrayList<>();
+        for (SortKey key : groups.relation() instanceof Sort sort ? sort.keys() : List.<SortKey>of()) {
+            Meaning meaning = key.value() instanceof Variable column ? groups.meaningOf(column) : Meaning.EXACT;
+            if (groups.key().isUniqueOn(before)) {
+                break;
+            } else if (meaning.favoursThinGroups(key.descending())) {
+                return Optional.of(new Contest(meaning, before));
+            } else if (meaning.kind().isEstimate() && !isTruth(key)) {
+                break;
+            }
+            before.add(key.value());
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isTruth(SortKey key) {
+        return key.value().type().equals(SqlType.BOOLEAN);
     }
 
     private static boolean ranksFromTheTop(Sort sort, Lineage input) {
         SortKey first = sort.keys().getFirst();
         return first.value() instanceof Variable column
-                && input.meaningOf(column).kind() == (first.descending() ? Kind.TOTAL : Kind.RANK);
+                && (input.meaningOf(column).ranksFromTheTop(first.descending())
+                        || (input.meaningOf(column).kind() == Kind.RANK && !first.descending() && !isTruth(first)));
     }
 
     /** The groups that are skipped must not be thin, or nobody knows how many the source has before the next. */

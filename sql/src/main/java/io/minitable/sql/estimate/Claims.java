@@ -60,11 +60,18 @@ enum Claims {
                                         .kind()
                                         .isEstimate()));
         Predicate<Scalar> fillsGap = result -> !estimates.isEmpty()
-                && (Scalars.isNull(result) || (isAmount(result.type()) && (divides || !estimates.contains(result))));
+                && (Scalars.isNull(result)
+                        || (result instanceof Scalar.Constant(String _, var _) && !isWord(result))
+                        || (isAmount(result.type()) && (divides || !estimates.contains(result))));
         return of(!fillsGap.test(parts.get(position + 1)), !fillsGap.test(parts.getLast()));
     }
 
     private static boolean isAmount(SqlType type) {
         return Numbers.isNumber(type) || type.is(PgType.INTERVAL);
+    }
+
+    /** Whether it is a text that says something. One such as {@code '-'}, {@code '0%'} or {@code 'n/a'} only fills a gap. */
+    static boolean isWord(Scalar value) {
+        return value instanceof Scalar.Constant(String text, var _) && !text.matches("(?i)n/?a|\\P{L}*");
     }
 }

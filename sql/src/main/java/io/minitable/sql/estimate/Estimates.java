@@ -11,7 +11,6 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
-import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
@@ -59,11 +58,7 @@ public record Estimates(
 
     /** Whether the sampled rows may yet show that the query must be refused. */
     public boolean mayRefuse() {
-        return !Probe.allIn(relation).isEmpty()
-                || Trees.containsScalar(
-                        relation,
-                        scalar -> scalar instanceof Scalar.Raw raw
-                                && raw.template().contains(Refusal.NO_WITNESS.raised()));
+        return !Probe.allIn(relation).isEmpty() || Trees.containsScalar(relation, Scaling::needsWitness);
     }
 
     private static Estimates rewrite(
@@ -76,7 +71,7 @@ public record Estimates(
             result = new Estimator(scaling, isSampled, List.of()).visit(query);
             result = result.with(rounded(result.relation(), variables));
         }
-        Relation relation = Probe.pruned(listed(result, query.columns(), scaling));
+        Relation relation = DeferChecks.apply(Probe.pruned(listed(result, query.columns(), scaling)));
         Set<Scan> split = Probe.allIn(relation).stream()
                 .filter(Probe::comparesHalves)
                 .flatMap(probe -> Trees.scans(probe.rows()).stream())
@@ -103,6 +98,8 @@ public record Estimates(
         Relation rows = result.relation();
         if (result.shape() == Shape.ROWS || result.shape() == Shape.SELECTION) {
             Lookups.refuseListing(rows);
+        } else {
+            rows = Lookups.withoutTestsOfListing(rows);
         }
         List<Variable> keys = new ArrayList<>();
         Map<Variable, Boolean> values = new LinkedHashMap<>();

@@ -47,6 +47,9 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
             case Windowing windowing -> new ScaleWindows(scaling, reader(inputOf(windowing))).apply(windowing);
             case Join join -> new CheckJoins(this).join(join);
             case SetOperation operation -> new CheckJoins(this).setOperation(operation);
+            case Limit limit
+            when limit.input() instanceof Project project && isSorted(project) ->
+                rewrite(new Project(new Limit(project.input(), limit.count(), limit.offset()), project.bindings()));
             case Limit limit -> new CheckLimits(scaling).apply(limit, visit(limit.input()));
             case Sort sort -> sameRows(sort, inputOf(sort));
             case Unnest unnest -> unnest(unnest, visit(unnest.input()));
@@ -55,6 +58,11 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
             case Values values -> values(values);
             case Relation.Raw raw -> Lineage.complete(raw, RowKey.UNKNOWN);
         };
+    }
+
+    /** Whether the rows come in the order of a subquery. A limit above it cuts them just as its own would. */
+    private static boolean isSorted(Relation rows) {
+        return rows instanceof Project project ? isSorted(project.input()) : rows instanceof Sort;
     }
 
     private Lineage inputOf(Relation operator) {

@@ -24,8 +24,28 @@ record GroupAggregates(ScalarReader reader) {
         return aggregate.name().equals("sum")
                 && !aggregate.distinct()
                 && kindOf(aggregate.arguments().getFirst()) == Kind.TOTAL
-                && !reader.read(aggregate.arguments().getFirst()).meaning().isRounded()
                 && (filter == null || !kindOf(filter).isEstimate() || kindOf(filter) == Kind.RANK);
+    }
+
+    /** Whether it adds up totals that were rounded first. */
+    boolean isSumOfRounded(Aggregate aggregate) {
+        return reader.input().support() != null && isSumOfTotals(aggregate) && lossOf(aggregate) > 0;
+    }
+
+    private double lossOf(Aggregate sum) {
+        return reader.read(sum.arguments().getFirst()).meaning().rounding();
+    }
+
+    /** The rewritten form of an aggregate, with a doubt about its rounding if it is such a sum. */
+    Aggregate withRoundingDoubted(Aggregate rewritten, Aggregate written) {
+        Variable support = reader.input().support();
+        if (support == null || !isSumOfRounded(written)) {
+            return rewritten;
+        }
+        Scalar total = rewritten.arguments().getFirst();
+        Scalar doubted = Rounding.doubted(
+                total, lossOf(written), support, reader.nested().scaling());
+        return rewritten.map(operand -> operand.equals(total) ? doubted : operand);
     }
 
     /** Whether it only carries a label or a place along, as the wrappers of BI tools do to sort by them. */

@@ -2,8 +2,15 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.estimate.Probe.Test;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 
@@ -17,10 +24,30 @@ final class LoneKeys {
 
     private LoneKeys() {}
 
-    /** The groups or rows, with a test that not nearly all of them stand on one sampled key. */
-    static Relation tested(Relation groups, Scalar isLone) {
-        return Probe.of(Test.SEVERAL_KEYS, groups, List.of(), List.of(Scalars.integer(1), isLone), List.of())
-                .attached();
+    /**
+     * The groups or rows, with a test that fails if nearly all of them stand on one sampled key, and so do most of those that are
+     * {@linkplain DeferChecks shown}.
+     */
+    static Relation tested(Relation groups, Scalar isLone, Variables variables) {
+        Binding share = variables.bind(
+                "lone",
+                new Window(
+                        Aggregates.call("avg", null, SqlType.DOUBLE, Numbers.asDouble(isLone)),
+                        List.of(),
+                        List.of(),
+                        null));
+        Probe probe = Probe.of(
+                Test.SEVERAL_KEYS,
+                new Windowing(groups, List.of(share)),
+                List.of(),
+                List.of(Scalars.integer(1), isLone, share.variable()),
+                List.of());
+        return new Project(probe.attached(), Binding.passThrough(groups.columns()));
+    }
+
+    /** Judges what {@link #tested} asks. */
+    static boolean areShown(Summary summary) {
+        return areMost(summary.total(2), summary.total(0)) && 2 * summary.total(1) > summary.total(0);
     }
 
     /** Of a number of sampled keys. */
@@ -32,11 +59,11 @@ final class LoneKeys {
     static Relation untested(Relation groups) {
         return Probe.at(groups)
                 .filter(probe -> probe.test() == Test.SEVERAL_KEYS)
-                .map(Probe::rows)
+                .map(probe -> probe.rows().inputs().getFirst())
                 .orElseGet(() -> groups.map(LoneKeys::untested, scalar -> scalar));
     }
 
-    static boolean areMost(Summary summary) {
-        return summary.total(1) > MOST_LONE * summary.total(0);
+    static boolean areMost(double lone, double all) {
+        return lone > MOST_LONE * all;
     }
 }

@@ -11,6 +11,7 @@ import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,14 +66,7 @@ final class Lookups {
 
     /** There is none if the values are sampled keys themselves. */
     private static Optional<Test> testOf(Scalar condition, Lineage rows, ScalarReader reader, List<Lineage> joined) {
-        List<Lineage> sources = new ArrayList<>(joined);
-        Scalar _ = Trees.replace(condition, part -> {
-            if (part instanceof Subquery subquery) {
-                sources.add(reader.inner(subquery));
-            }
-            return part;
-        });
-        sources.removeIf(source -> !source.readsSample());
+        List<Lineage> sources = sourcesOf(condition, reader, joined);
         if (sources.stream()
                 .anyMatch(source -> source.key().isSampled() && source.key().followsFrom(source.ownColumns()))) {
             return Optional.empty();
@@ -82,6 +76,67 @@ final class Lookups {
         }
         return Optional.of(
                 sources.stream().anyMatch(Lookups::isRanking) ? Test.ENOUGH_KEYS_OF_GROUPS : Test.ENOUGH_KEYS);
+    }
+
+    /** The samples that the condition takes values from. */
+    private static List<Lineage> sourcesOf(Scalar condition, ScalarReader reader, List<Lineage> joined) {
+        List<Lineage> sources = new ArrayList<>(joined);
+        Scalar _ = Trees.replace(condition, part -> {
+            if (part instanceof Subquery subquery) {
+                sources.add(reader.inner(subquery));
+            }
+            return part;
+        });
+        sources.removeIf(source -> !source.readsSample());
+        return sources;
+    }
+
+    /**
+     * The groups of one table may be looked up in another by something that is unique there, though the query does not show it,
+     * such as {@code lower(host)}. Only the rows that are found can tell that from a listing of each group's many rows.
+     */
+    static Relation withMatchesTested(
+            Relation found, Lineage rows, List<Scalar> conditions, ScalarReader reader, List<Lineage> joined) {
+        if (rows.shape() != Shape.ROWS || reader.nested().scaling().rate().isWhole()) {
+            return found;
+        }
+        List<Variable> own = rows.relation().columns();
+        List<Scalar> matched = conditions.stream()
+                .filter(condition -> sourcesOf(condition, reader, joined).stream()
+                        .anyMatch(
+                                source -> isRanking(source) && !tablesOf(source).containsAll(tablesOf(rows))))
+                .flatMap(condition -> equalitiesIn(condition).stream())
+                .map(RowPath::equated)
+                .filter(pair -> pair.stream()
+                        .anyMatch(side -> !Trees.isMovable(side) || !own.containsAll(Trees.variables(side))))
+                .flatMap(List::stream)
+                .filter(side -> Trees.isMovable(side)
+                        && !Trees.variables(side).isEmpty()
+                        && own.containsAll(Trees.variables(side)))
+                .toList();
+        return matched.isEmpty()
+                ? found
+                : Probe.of(Test.SEVERAL_MATCHES, found, matched, List.of(Scalars.integer(1)), List.of())
+                        .attached();
+    }
+
+    /** Judges what {@link #withMatchesTested} asks. */
+    static boolean findOneEach(Summary summary) {
+        double lone = (double) summary.buckets().stream()
+                .filter(match -> summary.value(match, 0) == 1)
+                .count();
+        return summary.buckets().isEmpty()
+                || LoneKeys.areMost(lone, summary.buckets().size());
+    }
+
+    /** Rows that are aggregated are estimated fairly, however few each group has. */
+    static Relation withoutTestsOfListing(Relation aggregated) {
+        return Trees.rewrite(
+                aggregated,
+                operator -> Probe.at(operator)
+                        .filter(probe -> probe.test() == Test.SEVERAL_MATCHES)
+                        .map(Probe::rows)
+                        .orElse(operator));
     }
 
     /** As in {@code id = (SELECT max(id) …)}, where the sample's own greatest key is found. */

@@ -12,19 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param isPerGroup whether a correlated subquery, a lateral join or a window estimated it from each row's own part of
  *     the sample. Such values are as noisy as those of groups, even where no row is missing.
  * @param absence what {@link #whenAbsent} gives, where that does not follow from the others
- * @param isRounded whether it has lost digits. Totals that have are no longer fair to add up, whatever their groups.
+ * @param rounding the most that a total has lost to {@link Rounding}
+ * @param lean how it depends on the number of sampled rows behind it
+ * @param basis the rows that it was aggregated from, where that is known
  */
 record Meaning(
         Kind kind,
         @Nullable OneRow oneRow,
         boolean isPerGroup,
         @Nullable Absence absence,
-        boolean isRounded) {
+        double rounding,
+        Lean lean,
+        @Nullable Basis basis) {
     static final Meaning EXACT = new Meaning(Kind.EXACT, null);
     static final Meaning STATISTIC = new Meaning(Kind.STATISTIC, null);
 
     Meaning(Kind kind, @Nullable OneRow oneRow) {
-        this(kind, oneRow, false, null, false);
+        this(kind, oneRow, false, null, 0, oneRow == null ? Lean.of(kind) : Lean.RISING, null);
     }
 
     /** An expression of several kinds is of the last of them. */
@@ -89,15 +93,25 @@ record Meaning(
                 oneRow == null ? other.oneRow : oneRow,
                 isPerGroup || other.isPerGroup,
                 absence == null ? other.absence : absence,
-                isRounded || other.isRounded);
+                Math.max(rounding, other.rounding),
+                lean.and(other.lean),
+                basis == null ? other.basis : basis);
     }
 
     Meaning with(@Nullable Absence replacement) {
-        return new Meaning(kind, oneRow, isPerGroup, replacement, isRounded);
+        return new Meaning(kind, oneRow, isPerGroup, replacement, rounding, lean, basis);
     }
 
-    Meaning rounded(boolean losesDigits) {
-        return new Meaning(kind, oneRow, isPerGroup, absence, losesDigits);
+    Meaning with(Lean replacement) {
+        return new Meaning(kind, oneRow, isPerGroup, absence, rounding, replacement, basis);
+    }
+
+    Meaning basedOn(@Nullable Basis replacement) {
+        return new Meaning(kind, oneRow, isPerGroup, absence, rounding, lean, replacement);
+    }
+
+    Meaning rounded(double loss) {
+        return new Meaning(kind, oneRow, isPerGroup, absence, loss, lean, basis);
     }
 
     /** What it comes to if the sample lacks some kind of row, where that is known. */
@@ -111,8 +125,17 @@ record Meaning(
 
     /** Whether thin groups would come first by chance, if groups were put in this order. */
     boolean favoursThinGroups(boolean isDescending) {
-        boolean isSize = kind == Kind.TOTAL || oneRow != null;
-        return isSize ? !isDescending : kind == Kind.STATISTIC || kind == Kind.CONTEST;
+        boolean isPlace = kind == Kind.RANK || kind == Kind.ORDINAL;
+        return !isPlace && lean != Lean.NONE && !favoursLargeGroups(isDescending);
+    }
+
+    private boolean favoursLargeGroups(boolean isDescending) {
+        return lean == (isDescending ? Lean.RISING : Lean.FALLING);
+    }
+
+    /** Whether this order is one by size, with the largest groups first. */
+    boolean ranksFromTheTop(boolean isDescending) {
+        return kind == Kind.TOTAL && favoursLargeGroups(isDescending);
     }
 
     /** The meaning beside the rows that another outer join added, where the value may be anything. */
@@ -121,6 +144,6 @@ record Meaning(
     }
 
     Meaning perGroup(boolean varies) {
-        return new Meaning(kind, oneRow, varies && kind.isEstimate(), absence, isRounded);
+        return new Meaning(kind, oneRow, varies && kind.isEstimate(), absence, rounding, lean, basis);
     }
 }

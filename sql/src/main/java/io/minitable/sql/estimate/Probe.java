@@ -60,6 +60,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         PLACES_FILLED,
         /** Few of the winners of a top list are thin, unless it has room for all the groups. */
         WINNERS_FILLED,
+        /** Few of the groups that pass a condition on an estimate are thin ones that do so by chance. */
+        PASSING_FILLED,
         /** Groups that are made of the sampled key do not nearly all have one sampled key. */
         SEVERAL_KEYS,
         /** There are groups. */
@@ -69,7 +71,9 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         /** A lookup of many keys found enough of them to be scaled. */
         ENOUGH_KEYS,
         /** The same, where the keys are those of groups. The rows that it found may be aggregated, but not listed. */
-        ENOUGH_KEYS_OF_GROUPS;
+        ENOUGH_KEYS_OF_GROUPS,
+        /** The groups that listed rows are matched with have several sampled rows, so they may be no lookups. */
+        SEVERAL_MATCHES;
 
         @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
         private final List<Variant> others;
@@ -95,6 +99,11 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
     /** The rows, with a test of how many they are. */
     static Relation counting(Test test, Relation rows) {
         return of(test, rows, List.of(), List.of(Scalars.integer(1)), List.of()).attached();
+    }
+
+    /** The same test of other rows. */
+    Probe over(Relation others) {
+        return new Probe(test, others, bucket, totals, statistics);
     }
 
     /** The rows, with this probe attached. */
@@ -176,6 +185,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case STABLE_LISTING -> "the same rows are listed without thin groups";
             case FILLED, FILLED_IF_TESTED -> "few sampled rows are in thin groups";
             case WINNERS_FILLED -> "few of the first groups are thin";
+            case PASSING_FILLED -> "few of the groups that pass are thin";
+            case SEVERAL_MATCHES -> "the groups are matched with several rows each";
             case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
@@ -209,7 +220,9 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return switch (test) {
             case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
             case WINNERS_FILLED -> Optional.of(Refusal.THIN_WINNERS).filter(_ -> ThinGroups.win(whole));
-            case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areMost(whole));
+            case PASSING_FILLED -> Optional.of(Refusal.THIN_PASSERS).filter(_ -> ThinGroups.passByChance(whole));
+            case SEVERAL_MATCHES -> Optional.of(Refusal.GROUPS_OUTSIDE_SAMPLE).filter(_ -> Lookups.findOneEach(whole));
+            case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areShown(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);

@@ -16,6 +16,9 @@ public enum Refusal {
     THIN_WINNERS(
             "the first groups in this order have too few sampled rows, and lead by chance",
             "Add HAVING minitable_sample_rows() >= 30, use a larger sample or coarser groups"),
+    THIN_PASSERS(
+            "the groups that meet this condition have too few sampled rows, and meet it by chance",
+            "Add HAVING minitable_sample_rows() >= 30, use a larger sample or coarser groups"),
     LONE_KEYS(
             "nearly every group has one sampled key, and a sample cannot tell whether it has others to scale for",
             "Group by the primary key's own columns for exact groups, use a larger sample or coarser groups"),

@@ -14,6 +14,7 @@ import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ final class RowAggregates {
     private final Aggregation aggregation;
     private final List<Binding> keys;
     private final Aggregates aggregates;
+    private final RowPath path;
     private final Map<List<Scalar>, Scalar> firstCopies = new HashMap<>();
     private Relation rows;
 
@@ -39,6 +41,7 @@ final class RowAggregates {
         this.aggregation = aggregation;
         this.keys = keys;
         this.aggregates = aggregates;
+        this.path = RowPath.of(input.relation(), scaling);
         this.rows = input.relation();
     }
 
@@ -73,19 +76,20 @@ final class RowAggregates {
 
     Read estimate(Aggregate written) {
         Read read = valueOf(written);
-        return written.side() == Side.ESTIMATE
-                ? read
-                : new Read(
-                        Variant.bound(
-                                read.scalar(),
-                                valueOf(written.withSide(Side.ESTIMATE)).scalar()),
-                        read.meaning());
+        if (written.side() == Side.ESTIMATE) {
+            return new Read(read.scalar(), read.meaning().basedOn(Basis.of(written, path)));
+        }
+        Read estimate = valueOf(written.withSide(Side.ESTIMATE));
+        return new Read(
+                Variant.bound(read.scalar(), estimate.scalar()),
+                read.meaning().with(estimate.meaning().lean()));
     }
 
     private Read valueOf(Aggregate written) {
         String name = written.name();
         if (name.equals(ScaleAggregates.SAMPLE_ROWS)) {
-            return new Read(aggregates.add(Aggregates.countRows(written.filter())), Meaning.STATISTIC);
+            return new Read(
+                    aggregates.add(Aggregates.countRows(written.filter())), Meaning.STATISTIC.with(Lean.RISING));
         }
         // All of a table is its own bound.
         Aggregate aggregate = scaling.rate().isWhole() ? written.withSide(Side.ESTIMATE) : written;
@@ -107,12 +111,23 @@ final class RowAggregates {
         Read read = switch (name) {
             case "min" -> new Read(extreme(aggregate, value, 0), Meaning.of(Kind.MINIMUM));
             case "max" -> new Read(extreme(aggregate, value, 1), Meaning.of(Kind.MAXIMUM));
-            case "bool_or" -> new Read(oneSided(value, true), Meaning.STATISTIC);
-            case "bool_and", "every" -> new Read(oneSided(value, false), Meaning.STATISTIC);
+            case "bool_or" -> new Read(oneSided(value, true), Meaning.STATISTIC.with(Lean.RISING));
+            case "bool_and", "every" -> new Read(oneSided(value, false), Meaning.STATISTIC.with(Lean.FALLING));
             default ->
                 new Read(value, ScaleAggregates.LISTS.contains(name) ? Meaning.of(Kind.LIST) : Meaning.STATISTIC);
         };
-        return new Read(read.scalar(), read.meaning().with(Absence.of(aggregate)));
+        Meaning meaning = read.meaning().with(Absence.of(aggregate));
+        return new Read(
+                read.scalar(), meaning.kind().isExtreme() && isLabel(aggregate) ? meaning.with(Lean.NONE) : meaning);
+    }
+
+    /** Whether a minimum or a maximum names its group: a text, or a value of what the groups are made of, such as an hour's time. */
+    private boolean isLabel(Aggregate extreme) {
+        Set<Variable> grouped = Trees.variables(
+                keys.stream().map(key -> path.inline(key.value())).toList());
+        return Coercions.isString(extreme.type().kind())
+                || grouped.containsAll(
+                        Trees.variables(path.inline(extreme.arguments().getFirst())));
     }
 
     /** A truth that one sampled row can prove, and no number of them can disprove. */
@@ -145,7 +160,7 @@ final class RowAggregates {
 
     private Read distinctCount(Aggregate count) {
         boolean isEstimate = count.side() == Side.ESTIMATE;
-        var cap = new DistinctCap(RowPath.of(input.relation(), scaling), keys, scaling.variables());
+        var cap = new DistinctCap(path, keys, scaling.variables());
         Scalar counted = count.arguments().getFirst();
         // Distinct keys are sampled like rows, however often a join repeats them.
         boolean neverRepeats = input.shape() == Shape.ROWS && input.key().neverRepeats(counted);

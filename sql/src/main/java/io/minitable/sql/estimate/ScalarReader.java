@@ -1,7 +1,6 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -82,9 +81,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
             return new Read(rewritten, Meaning.EXACT);
         }
         Read read = combined(rewritten, kind, operands);
-        return new Read(
-                new Witnesses(nested.scaling(), input, claims).require(rewritten, operands, read.scalar()),
-                read.meaning());
+        return new Read(new Witnesses(this, claims).require(rewritten, operands, read.scalar()), read.meaning());
     }
 
     /** An expression whose operands are rewritten, and of which the highest is of this kind. */
@@ -110,19 +107,12 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
         Meaning meaning = switch (rewritten) {
             case Cast _ -> operands.getFirst().meaning();
             case Call call when !kind.isEstimate() -> Meaning.of(new Padding(this).kindOf(call, operands));
-            case Call call ->
-                new Meaning(
-                                kindOf(call, kind, operands),
-                                cuts.isLowFloor(call, operands) ? null : Thresholds.follow(call, operands))
-                        .with(Absence.follow(call, operands));
+            case Call call -> meaningOf(call, kindOf(call, kind, operands), operands, cuts);
             default -> Meaning.of(kind.isEstimate() ? kind : Meaning.Kind.PADDING);
         };
         meaning = meaning.perGroup(
                         operands.stream().anyMatch(operand -> operand.meaning().isPerGroup()))
-                .rounded(meaning.kind() == Meaning.Kind.TOTAL
-                        && (losesDigits(rewritten)
-                                || operands.stream()
-                                        .anyMatch(operand -> operand.meaning().isRounded())));
+                .rounded(meaning.kind() == Meaning.Kind.TOTAL ? Rounding.lossOf(rewritten, operands) : 0);
         if (!(Thresholds.guarded(rewritten, operands) instanceof Call call)) {
             return new Read(rewritten, meaning);
         }
@@ -133,6 +123,13 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
                                 call.arguments().get(i), operands.get(i).meaning()))
                         .toList(),
                 meaning);
+    }
+
+    private Meaning meaningOf(Call call, Meaning.Kind kind, List<Read> operands, Cuts cuts) {
+        return new Meaning(kind, cuts.isLowFloor(call, operands) ? null : Thresholds.follow(call, operands))
+                .with(Absence.follow(call, operands))
+                .with(Lean.follow(call, kind, operands, this::isGrand))
+                .basedOn(Basis.follow(call, operands));
     }
 
     /** The rewritten relation of a subquery. Rules read an operand again, which would double the work at each level. */
@@ -172,27 +169,6 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
                 || highest.isExtreme()
                 || (hasTotal && highest != Meaning.Kind.POSITIONAL);
         return isArithmetic ? Meaning.Kind.STATISTIC : highest;
-    }
-
-    private static boolean losesDigits(Scalar value) {
-        return switch (value) {
-            case Cast cast -> BoundArithmetic.rounds(cast);
-            case Call call when call.name().equals("/") -> call.type().isInteger();
-            case Call call
-            when call.name().equals("round") -> {
-                SqlType operand = call.arguments().getFirst().type();
-                yield !Numbers.isExact(operand)
-                        || operand.scale()
-                                > (call.arguments().size() == 1
-                                        ? 0
-                                        : digitsIn(call.arguments().getLast()));
-            }
-            default -> false;
-        };
-    }
-
-    private static long digitsIn(Scalar digits) {
-        return digits instanceof Constant(Number count, var _) ? count.longValue() : Long.MIN_VALUE;
     }
 
     private boolean isGrand(Read value) {

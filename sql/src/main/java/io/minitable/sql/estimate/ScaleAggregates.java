@@ -105,7 +105,8 @@ final class ScaleAggregates {
             relation = LoneKeys.untested(relation);
         }
         if (mayHoldOneKey && support != null) {
-            relation = LoneKeys.tested(relation, LoneKeys.isLone(sampledKeys == null ? support : sampledKeys));
+            relation = LoneKeys.tested(
+                    relation, LoneKeys.isLone(sampledKeys == null ? support : sampledKeys), scaling.variables());
             relation = sampledKeys == null
                     ? relation
                     : new Project(relation, Binding.passThrough(Trees.append(aggregation.columns(), support)));
@@ -207,7 +208,9 @@ final class ScaleAggregates {
                     ? openSide(written)
                     : ofRows.estimate(aggregate);
         } else {
-            result = isExact && !operands.kind().isEstimate() ? ofExact(aggregate) : ofEstimates(aggregate, written);
+            result = isExact && !operands.kind().isEstimate()
+                    ? ofExact(aggregate)
+                    : ofEstimates(ofGroups.withRoundingDoubted(aggregate, written), written);
         }
         return new Read(result.scalar(), result.meaning().perGroup(isExact && operands.isPerGroup()));
     }

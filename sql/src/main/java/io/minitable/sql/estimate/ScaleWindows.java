@@ -53,7 +53,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         for (Binding binding : windowing.windows()) {
             ScalarReader.Read read = reader.read(binding.value(), Claims.BOTH);
             Window window = (Window) binding.value();
-            Binding computed = scaling.variables().bind("window", plain((Window) read.scalar()));
+            Binding computed = scaling.variables().bind("window", plain((Window) read.scalar(), window));
             ScalarReader.Read result = estimate(window, read.meaning(), computed.variable());
             boolean isUnbounded = window.function().side() != Side.ESTIMATE
                     && result.meaning().kind() != Meaning.Kind.EXACT
@@ -187,7 +187,8 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                                         ? new Window(
                                                 Aggregates.countRows(null), window.partition(), window.order(), frame)
                                         : new Window(Aggregates.countRows(null), keys, List.of(), null));
-                rows = LoneKeys.tested(new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()));
+                rows = LoneKeys.tested(
+                        new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()), scaling.variables());
             }
         }
         return rows;
@@ -211,7 +212,8 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
 
     /** A running total has no one value to compare, and is read as a listing of the groups that it adds up. */
     private Relation probed(Relation rows, Variable result, Window window) {
-        boolean isSum = new GroupAggregates(reader).isSumOfTotals(window.function());
+        var ofGroups = new GroupAggregates(reader);
+        boolean isSum = ofGroups.isSumOfTotals(window.function()) && !ofGroups.isSumOfRounded(window.function());
         if (!summarizesGroups(window)
                 || (isSum && !window.order().isEmpty())
                 || RELATIVE.contains(window.function().name())
@@ -228,8 +230,8 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         return GroupAggregates.probed(Probe.Test.STABLE_VALUES, rows, partition, Map.of(result, false));
     }
 
-    private static Window plain(Window window) {
-        Aggregate function = window.function();
+    private Window plain(Window window, Window written) {
+        Aggregate function = new GroupAggregates(reader).withRoundingDoubted(window.function(), written.function());
         return new Window(
                 function.name().equals(ScaleAggregates.SAMPLE_ROWS)
                         ? Aggregates.countRows(function.filter())
@@ -294,8 +296,9 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         }
         Variable support = reader.input().support();
         boolean isFromTheTop = !window.order().isEmpty()
-                && window.order().getFirst().descending()
-                && reader.read(window.order().getFirst().value()).meaning().kind() == Kind.TOTAL;
+                && reader.read(window.order().getFirst().value())
+                        .meaning()
+                        .ranksFromTheTop(window.order().getFirst().descending());
         boolean isContest = window.order().stream()
                 .filter(key -> !window.partition().contains(key.value()))
                 .limit(1)

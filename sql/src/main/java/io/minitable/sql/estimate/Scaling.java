@@ -95,6 +95,11 @@ final class Scaling {
         return rate.isWhole() ? value : new Scalar.Raw(template, List.of(value), value.type());
     }
 
+    /** Whether the expression itself is one of those that fail without a sampled row. */
+    static boolean needsWitness(Scalar scalar) {
+        return scalar instanceof Scalar.Raw raw && raw.template().contains(Refusal.NO_WITNESS.raised());
+    }
+
     Lineage remember(Lineage lineage) {
         lineages.put(lineage.relation(), lineage);
         return lineage;

@@ -13,6 +13,7 @@ import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ final class ThinGroups {
 
     /** One rare group among ten winners spoils no list. */
     private static final double MOST_THIN_WINNERS = 0.25;
+
+    private static final double NEARLY_ALL = 0.9;
 
     private static final Scalar FALSE = new Constant(false, SqlType.BOOLEAN);
 
@@ -88,7 +91,7 @@ final class ThinGroups {
 
     /** Asks that so many of the groups are not thin. */
     static Relation fillingPlaces(Relation groups, Scalar support, long places) {
-        return inPlaces(Probe.Test.PLACES_FILLED, groups, support, places);
+        return inPlaces(Probe.Test.PLACES_FILLED, groups, support, places, List.of());
     }
 
     /** Judges what {@link #fillingPlaces} asks. */
@@ -96,23 +99,53 @@ final class ThinGroups {
         return summary.total(0) - summary.total(1) >= Math.max(1, summary.total(2));
     }
 
-    /** Asks that few of the groups that have won so many places are thin. On the whole table they have won fairly. */
-    static Relation winners(Relation groups, @Nullable Variable support, long places, Scaling scaling) {
+    /**
+     * Asks that few of the groups that have won so many places are thin. On the whole table they have won fairly.
+     *
+     * @param before the sort keys that come before the one that they won by
+     */
+    static Relation winners(
+            Relation groups, @Nullable Variable support, long places, List<Scalar> before, Scaling scaling) {
         return support == null || places == Long.MAX_VALUE || scaling.rate().isWhole()
                 ? groups
-                : inPlaces(Probe.Test.WINNERS_FILLED, groups, support, places);
+                : inPlaces(Probe.Test.WINNERS_FILLED, groups, support, places, before);
     }
 
-    /** Judges what {@link #winners} asks. With fewer groups than places, none has lost. */
+    /** Judges what {@link #winners} asks. With fewer groups than places, none has lost. If earlier keys differ, those decided. */
     static boolean win(Summary summary) {
-        return summary.total(0) >= summary.total(2) && summary.total(1) > MOST_THIN_WINNERS * summary.total(0);
+        return summary.buckets().size() == 1
+                && summary.total(0) >= summary.total(2)
+                && summary.total(1) > MOST_THIN_WINNERS * summary.total(0);
+    }
+
+    /** Asks that the groups which pass a condition are not mostly thin ones that pass by chance. */
+    static Relation passing(Relation groups, Scalar support, Scalar condition) {
+        List<Scalar> counts = Stream.of("true", "{0}", "{1}", "({0}) AND ({1})")
+                .<Scalar>map(test -> new Scalar.Raw(
+                        "CAST((" + test + ") AS INTEGER)", List.of(isThin(support), condition), SqlType.INTEGER))
+                .toList();
+        return Probe.of(Probe.Test.PASSING_FILLED, groups, List.of(), counts, List.of())
+                .attached();
+    }
+
+    /** Judges what {@link #passing} asks. It is no chance if all the thin groups pass, or about as many of them as of the others. */
+    static boolean passByChance(Summary summary) {
+        double thin = summary.total(1);
+        double others = summary.total(0) - thin;
+        double passed = summary.total(2);
+        double thinPassed = summary.total(3);
+
+        boolean isChance = others == 0
+                ? thinPassed < NEARLY_ALL * thin
+                : thinPassed / thin > 2 * (passed - thinPassed) / others && thinPassed < thin;
+        return isChance && thinPassed > MOST_THIN_WINNERS * passed;
     }
 
     /** Its summary has the number of groups, of thin ones, and of places. */
-    private static Relation inPlaces(Probe.Test test, Relation groups, Scalar support, long places) {
+    private static Relation inPlaces(Probe.Test test, Relation groups, Scalar support, long places, List<Scalar> keys) {
         List<Scalar> counts = List.of(
                 Scalars.integer(1), new Scalar.Raw("CAST({0} AS INTEGER)", List.of(isThin(support)), SqlType.INTEGER));
-        return Probe.of(test, groups, List.of(), counts, List.of(Numbers.real((double) places)))
+        return Probe.of(test, groups, keys, counts, List.of(Numbers.real((double) places)))
                 .attached();
     }
 

@@ -150,7 +150,7 @@ final class Thresholds {
         };
     }
 
-    private static OptionalDouble number(Scalar scalar) {
+    static OptionalDouble number(Scalar scalar) {
         return scalar instanceof Constant constant && constant.value() instanceof Number number
                 ? OptionalDouble.of(number.doubleValue())
                 : OptionalDouble.empty();

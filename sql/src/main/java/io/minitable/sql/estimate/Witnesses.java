@@ -1,17 +1,22 @@
 package io.minitable.sql.estimate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.sql.estimate.Absence.Edge;
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 
 /**
@@ -22,16 +27,16 @@ import java.util.stream.Stream;
  * (errors / n = 0)::int  →  (CASE WHEN errors / n is not 0 THEN errors / n = 0 ELSE error(…) END)::int
  * </pre>
  */
-record Witnesses(Scaling scaling, Lineage input, Claims claims) {
+record Witnesses(ScalarReader reader, Claims claims) {
     /** The rewritten form of the test, which has these operands, with its check if it needs one. */
     Scalar require(Scalar test, List<Read> operands, Scalar rewritten) {
         if (claims == Claims.NONE) {
             return rewritten;
         }
-        return lacks(test, operands)
+        return Stream.concat(lacks(test, operands), turnedByOneRow(test, operands))
                 .map(isLacking -> truth("({0}) IS NOT TRUE", isLacking))
                 .reduce((one, other) -> Scalars.and(List.of(one, other)))
-                .map(isProved -> scaling.provided(isProved, rewritten))
+                .map(isProved -> reader.nested().scaling().provided(isProved, rewritten))
                 .orElse(rewritten);
     }
 
@@ -45,6 +50,12 @@ record Witnesses(Scaling scaling, Lineage input, Claims claims) {
         }
         return switch (call.name()) {
             case "is null" -> claims.includes(true) && mayBeNullForWant(first) ? Stream.of(call) : Stream.empty();
+            case "coalesce" ->
+                mayBeNullForWant(first) && Claims.isWord(operands.getLast().scalar())
+                        ? Stream.of(Scalars.call(
+                                "is null",
+                                new Call(call.name(), call.arguments().subList(0, operands.size() - 1), call.type())))
+                        : Stream.empty();
             case "sign" -> atEdge(first, "<>", 0);
             case "least" ->
                 operands.stream().anyMatch(operand -> numberIn(operand).anyMatch(most -> most == 1))
@@ -52,7 +63,11 @@ record Witnesses(Scaling scaling, Lineage input, Claims claims) {
                                 .filter(operand -> operand.meaning().oneRow() != null)
                                 .flatMap(count -> atEdge(count, "<>", 0))
                         : Stream.empty();
-            case "in" -> operands.stream().flatMap(Witnesses::numberIn).flatMap(value -> atEdge(first, "=", value));
+            case "in" ->
+                operands.stream()
+                        .skip(1)
+                        .filter(candidate -> candidate.scalar() instanceof Constant)
+                        .flatMap(candidate -> compared(first, "=", candidate));
             case "is distinct from" -> compared(first, "<>", operands.getLast());
             case String name when Conditions.mirrored(name).isPresent() -> compared(first, name, operands.getLast());
             default -> Stream.empty();
@@ -62,26 +77,106 @@ record Witnesses(Scaling scaling, Lineage input, Claims claims) {
     /** A group that an outer join did not find may only be unsampled. */
     private boolean mayBeNullForWant(Read value) {
         return value.meaning().whenAbsent() != null
-                || (value.meaning().kind() == Kind.SAMPLED_SIDE && input.shape().isGroups());
+                || (value.meaning().kind() == Kind.SAMPLED_SIDE
+                        && reader.input().shape().isGroups());
     }
 
     private Stream<Scalar> compared(Read left, String operator, Read right) {
         if (left.scalar() instanceof Constant && !(right.scalar() instanceof Constant)) {
             return compared(right, Conditions.mirrored(operator).orElseThrow(), left);
         }
-        boolean isEquality = operator.equals("=") || operator.equals("<>");
+        boolean holdsAtTie = Thresholds.holds(0, operator, 0);
         if (!(right.scalar() instanceof Constant)) {
-            return isEquality && claims.includes(operator.equals("=")) && ZeroTests.equatesTotals(List.of(left, right))
-                    ? Stream.of(truth("{0} = {1}", left.scalar(), right.scalar()))
-                    : Stream.empty();
+            return claims.includes(holdsAtTie) ? tied(left, operator, right) : Stream.empty();
         }
         Kind kind = left.meaning().kind();
-        if (kind.isExtreme() && !isEquality && claims == Claims.BOTH && input.shape() == Shape.COMPLETE) {
+        boolean isOfWholeTable = claims == Claims.BOTH && reader.input().shape() == Shape.COMPLETE;
+        // A flag's maximum cannot pass 1, nor its minimum 0.
+        boolean isAtEnd =
+                isEquality(operator) && numberIn(right).anyMatch(bar -> bar == (kind == Kind.MAXIMUM ? 1 : 0));
+        if (kind.isExtreme()
+                && isOfWholeTable
+                && !isAtEnd
+                && (!isEquality(operator) || left.meaning().lean() != Lean.NONE)) {
             // A test of the whole table's maximum or minimum asks whether some row lies beyond the bar.
-            Scalar test = new Call(operator, List.of(left.scalar(), right.scalar()), SqlType.BOOLEAN);
-            return Stream.of(truth("{0} IS NOT " + operator.startsWith(kind == Kind.MAXIMUM ? ">" : "<"), test));
+            String beyond = kind == Kind.MAXIMUM ? ">" : "<";
+            String asked = isEquality(operator) ? beyond : operator;
+            Scalar test = new Call(asked, List.of(left.scalar(), right.scalar()), SqlType.BOOLEAN);
+            return Stream.of(truth("{0} IS NOT " + asked.startsWith(beyond), test));
         }
-        return numberIn(right).flatMap(bar -> atEdge(left, operator, bar));
+        Basis basis = left.meaning().basis();
+        // Any other value in one more row would move an average off the bar.
+        boolean isTieInDoubt = basis != null
+                && basis.value() instanceof Aggregate mean
+                && mean.name().equals("avg")
+                && !Thresholds.isIndicator(mean.arguments().getFirst())
+                && claims.includes(holdsAtTie)
+                && (isOfWholeTable || isEquality(operator));
+        return Stream.concat(
+                numberIn(right).flatMap(bar -> atEdge(left, operator, bar)),
+                isTieInDoubt ? Stream.of(equal(left, right, 0)) : Stream.empty());
+    }
+
+    private static boolean isEquality(String operator) {
+        return operator.equals("=") || operator.equals("<>");
+    }
+
+    /** That two estimates are equal, if that says that some kind of row is missing. */
+    private static Stream<Scalar> tied(Read left, String operator, Read right) {
+        OptionalDouble tolerance = Basis.tieBetween(left, right);
+        return tolerance.isPresent() || (isEquality(operator) && ZeroTests.equatesTotals(List.of(left, right)))
+                ? Stream.of(equal(left, right, tolerance.orElse(0)))
+                : Stream.empty();
+    }
+
+    private static Scalar equal(Read left, Read right, double tolerance) {
+        return Numbers.isNumber(left.scalar().type())
+                ? truth(
+                        "abs(CAST({0} AS DOUBLE) - CAST({1} AS DOUBLE)) <= {2} * abs(CAST({1} AS DOUBLE))",
+                        left.scalar(), right.scalar(), Numbers.real(tolerance))
+                : truth("{0} = {1}", left.scalar(), right.scalar());
+    }
+
+    /**
+     * Where no edge is known of a test's own operands, as for the text or the logarithm of a total, it is computed again with one
+     * row in that total.
+     */
+    private Stream<Scalar> turnedByOneRow(Scalar test, List<Read> operands) {
+        if (!test.type().equals(SqlType.BOOLEAN)
+                || !Trees.isMovable(test)
+                || operands.stream()
+                        .anyMatch(operand -> operand.scalar().type().equals(SqlType.BOOLEAN) || hasEdges(operand))) {
+            return Stream.empty();
+        }
+        List<Read> estimates = Trees.variables(test).stream()
+                .map(reader::read)
+                .filter(column -> column.meaning().kind().isEstimate())
+                .toList();
+        if (estimates.size() != 1 || !hasEdges(estimates.getFirst())) {
+            return Stream.empty();
+        }
+        Scalar total = estimates.getFirst().scalar();
+        String claimed = claims == Claims.BOTH ? "NOT NULL" : String.valueOf(claims.includes(true));
+        return requireNonNull(estimates.getFirst().meaning().whenAbsent()).edges().stream()
+                .map(edge -> {
+                    double step = edge.with() - edge.without();
+                    double next = Numbers.isExact(total.type()) ? edge.without() + Math.signum(step) : edge.with();
+                    Scalar withRow = Numbers.stored(Numbers.real(next), total.type());
+                    return truth(
+                            "CASE WHEN CAST(coalesce({0}, 0) AS DOUBLE) = {1} THEN ({2}) IS " + claimed
+                                    + " AND ({2}) <> ({3}) END",
+                            total,
+                            Numbers.real(edge.without()),
+                            test,
+                            Trees.replace(test, part -> part.equals(total) ? withRow : part));
+                });
+    }
+
+    private static boolean hasEdges(Read value) {
+        Absence absence = value.meaning().whenAbsent();
+        return absence != null
+                && !absence.edges().isEmpty()
+                && Numbers.isNumber(value.scalar().type());
     }
 
     /** That the value is at an edge, for each edge at which one more row would change the comparison. */

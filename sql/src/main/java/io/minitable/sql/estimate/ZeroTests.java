@@ -50,7 +50,7 @@ record ZeroTests(ScalarReader reader) {
     }
 
     /** The values among the parts of a {@code CASE}. */
-    static List<Scalar> resultsOf(List<Scalar> parts) {
+    static <T> List<T> resultsOf(List<T> parts) {
         return IntStream.range(0, parts.size())
                 .filter(i -> i % 2 == 1 || i == parts.size() - 1)
                 .mapToObj(parts::get)

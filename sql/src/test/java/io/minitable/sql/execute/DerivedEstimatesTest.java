@@ -22,6 +22,7 @@ class DerivedEstimatesTest extends OnCrawlTables {
                 "SELECT url, percent_rank() OVER (PARTITION BY host ORDER BY score) FROM docs",
                 "SELECT avg(r) FROM (SELECT cume_dist() OVER (PARTITION BY host ORDER BY score) r FROM docs) t",
                 "SELECT sum(n / 25) FROM (SELECT count(*) n FROM docs GROUP BY host) t",
+                "SELECT sum(1000 * round(n / 1000.0, 2)) FROM (SELECT count(*) n FROM docs GROUP BY host) t",
                 "SELECT sum(2 * round(b / 2e4)) FROM (SELECT sum(bytes) b FROM docs GROUP BY host) t",
                 "SELECT sum(m) FROM (SELECT (count(*) / 20.0)::int m FROM docs GROUP BY host) t",
                 "SELECT sum(count(*) / 25) OVER () FROM docs GROUP BY host",
@@ -40,6 +41,9 @@ class DerivedEstimatesTest extends OnCrawlTables {
                 "SELECT count(*) FROM (SELECT ntile(4) OVER (PARTITION BY ok ORDER BY score, url) r FROM docs) t WHERE r = 1",
                 "SELECT count(*) FROM (SELECT percent_rank() OVER (ORDER BY score) r FROM docs) t WHERE r < 0.5",
                 "SELECT sum(n / 25) FROM (SELECT count(*) n FROM docs GROUP BY ok) t",
+                "SELECT sum(b) FROM (SELECT round(sum(bytes) / 1024.0, 2) b FROM docs GROUP BY host) t",
+                "SELECT sum(2 * (b / 3.0)::numeric(20, 1)) FROM (SELECT sum(bytes) b FROM docs GROUP BY host) t",
+                "SELECT sum(round(count(*) / 7.0, 3)) OVER () FROM docs GROUP BY host",
                 "SELECT sum(n / 25.0) FROM (SELECT count(*) n FROM docs GROUP BY host) t",
                 "SELECT sum(v) FROM (SELECT count(*) n FROM docs GROUP BY host) t, LATERAL (VALUES (n), (2 * n)) u (v)",
                 "SELECT count(*) FROM docs, (SELECT avg(score) a FROM docs) t, LATERAL (SELECT score - a d) u WHERE d > 0"

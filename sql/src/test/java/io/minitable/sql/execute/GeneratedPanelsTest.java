@@ -50,6 +50,8 @@ class GeneratedPanelsTest {
             "SELECT h.hid, country FROM hosts h JOIN (#) t ON t.hid::text = h.hid::text",
             "SELECT h.hid, country FROM hosts h JOIN (#) t ON t.hid IS NOT DISTINCT FROM h.hid",
             "SELECT hid, max(country) FROM (#) t JOIN hosts USING (hid) GROUP BY 1",
+            "SELECT h.hid, country FROM hosts h JOIN (#) t ON t.hid = abs(h.hid)",
+            "SELECT hid, country FROM hosts WHERE lower(hid::text) IN (SELECT hid::text FROM (#) t)",
             "SELECT hid, country FROM hosts WHERE hid IN (SELECT hid FROM (#) t)",
             "SELECT hid, country FROM hosts WHERE hid = ANY (ARRAY(SELECT hid FROM (#) t))",
             "SELECT hid, country FROM hosts h WHERE EXISTS (SELECT FROM (#) t WHERE t.hid = h.hid)",
@@ -235,9 +237,52 @@ class GeneratedPanelsTest {
         return test;
     }
 
+    /** The two of a pair are equal on the samples, and not on the source. */
+    static Stream<String> ties() {
+        return Stream.of(
+                        "count(*) FILTER (WHERE NOT failed) # count(*)",
+                        "sum(CASE WHEN NOT failed THEN 1 ELSE 0 END) # count(id)",
+                        "sum(price) FILTER (WHERE NOT failed) # sum(price)",
+                        "count(DISTINCT CASE WHEN NOT failed THEN id END) # count(DISTINCT id)",
+                        "count(*) FILTER (WHERE NOT failed) - count(*) # 0",
+                        "count(*) FILTER (WHERE NOT failed AND qty < 5) + count(*) FILTER (WHERE NOT failed AND qty >= 5) # count(*)",
+                        "(SELECT count(*) FROM visits WHERE NOT failed) # count(*)",
+                        "min(200 + 300 * failed::int) # max(200 + 300 * failed::int)",
+                        "200 # avg(200 + 300 * failed::int)",
+                        "200 # max(200 + 300 * failed::int)",
+                        "0 # stddev(200 + 300 * failed::int)",
+                        "0 # ln(1 + sum(failed::int))",
+                        "'0' # sum(failed::int)::text")
+                .flatMap(pair -> Stream.of("<", ">=", "=").map(operator -> pair.replace("#", operator)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("ties")
+    void norDoesItSaySoByATie(String test) {
+        var random = new SplittableRandom(test.hashCode());
+        assertRightOrRefused("SELECT CASE WHEN %s THEN 'a' ELSE 'b' END FROM visits".formatted(test), random);
+    }
+
+    /** {@code #} stands for all the hosts, with a label that the thin ones lack the rows for. */
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT hid, label FROM (#) t ORDER BY n DESC LIMIT 1",
+                "SELECT hid, CASE WHEN label THEN 'a' END FROM (#) t JOIN generate_series(0, 599) k ON k = hid ORDER BY n DESC LIMIT 1",
+                "SELECT hid, label FROM (SELECT *, rank() OVER (ORDER BY n DESC) r FROM (#) t) u WHERE r <= 1",
+                "SELECT hid, label FROM (#) t WHERE n > 2000"
+            })
+    void aGroupThatIsNotShownNeedsNoWitness(String template) {
+        String sql = template.replace(
+                "#", "SELECT hid, count(*) n, avg((qty > 1)::int) = 1 AS label FROM visits GROUP BY 1");
+        assertThat(answer(sql, "20%", new SplittableRandom(1))).isEqualTo(truth(sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT coalesce(nullif(sum(failed::int), 0)::text, 'no errors') FROM visits",
+                "SELECT coalesce(to_char(max(id) FILTER (WHERE failed), '99'), 'never') FROM visits",
                 "SELECT k FROM generate_series(0, 1) k WHERE k NOT IN (SELECT hid % 2 FROM visits WHERE failed GROUP BY 1 ORDER BY count(*) DESC LIMIT 3)",
                 "SELECT k, (SELECT hid % 2 FROM visits WHERE failed AND hid % 2 = k GROUP BY 1) IS NULL FROM generate_series(0, 1) k",
                 "SELECT k, (SELECT failed FROM visits WHERE failed AND hid % 2 = k GROUP BY 1 ORDER BY count(*) DESC LIMIT 1) FROM generate_series(0, 1) k",
@@ -258,6 +303,8 @@ class GeneratedPanelsTest {
             strings = {
                 "SELECT CASE WHEN sum(failed::int) = 0 THEN 0 ELSE 0 / sum(failed::int) END FROM visits",
                 "SELECT CASE WHEN sum(failed::int) > 0 THEN 0 * avg(qty) FILTER (WHERE failed) ELSE 0 END FROM visits",
+                "SELECT count(*) FILTER (WHERE qty = 1) < count(*), min(qty) < max(qty), coalesce(max(qty)::text, 'never') FROM visits",
+                "SELECT count(*) FILTER (WHERE id < 0) > count(*) FILTER (WHERE hid < 0), coalesce(max(id) FILTER (WHERE id < 0)::text, 'n/a') FROM visits",
                 "SELECT CASE WHEN count(*) = 0 THEN 'n/a' ELSE count(*) / count(*) || ' in 1' END FROM visits",
                 "SELECT (count(*) FILTER (WHERE qty = 1) = 0)::int, coalesce(avg(qty) > 0, false) FROM visits",
                 "SELECT hid % 2, CASE WHEN lag(count(*)) OVER (ORDER BY hid % 2) IS NULL THEN 'first' END FROM visits GROUP BY 1",

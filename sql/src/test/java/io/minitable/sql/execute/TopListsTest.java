@@ -23,6 +23,15 @@ class TopListsTest extends OnCrawlTables {
                 "SELECT host FROM (%s) t ORDER BY r LIMIT 10"
                         .formatted(HOSTS.formatted("rank() OVER (ORDER BY avg(score))")),
                 "SELECT host FROM (%s) t WHERE n > 0 ORDER BY a LIMIT 10".formatted(HOSTS.formatted("1")),
+                "WITH t AS (SELECT host, avg(score) FROM docs GROUP BY 1 ORDER BY 2 DESC) SELECT * FROM t LIMIT 5",
+                "SELECT host FROM docs GROUP BY 1 ORDER BY min(score) DESC, 1 LIMIT 5",
+                "SELECT host FROM docs GROUP BY 1 ORDER BY now() - max(fetched) DESC LIMIT 5",
+                "SELECT host FROM docs GROUP BY 1 ORDER BY -count(*) DESC LIMIT 5",
+                "SELECT host FROM docs GROUP BY 1 ORDER BY host IS NULL, count(*) > 0, avg(score) DESC LIMIT 5",
+                "SELECT k FROM generate_series(1, 400) k ORDER BY (SELECT avg(score) FROM docs WHERE host = 'h' || k) DESC NULLS LAST LIMIT 5",
+                "SELECT host FROM docs GROUP BY 1 HAVING avg(score) > 55",
+                "SELECT host FROM docs GROUP BY 1 HAVING max(score) < 20 OR avg(cost) > 90",
+                "SELECT host FROM docs GROUP BY 1 HAVING bool_and(ok)",
                 "SELECT DISTINCT ON (lang) lang, host FROM docs GROUP BY 1, 2 ORDER BY lang, avg(score) DESC");
     }
 
@@ -40,6 +49,13 @@ class TopListsTest extends OnCrawlTables {
                 "SELECT host, avg(score) FROM docs # GROUP BY 1 HAVING minitable_sample_rows() >= 10 ORDER BY 2 DESC, 1 LIMIT 5",
                 "SELECT host, avg(score) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10000",
                 "SELECT host, avg(score) FROM docs # GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 100",
+                "SELECT host FROM docs # GROUP BY 1 ORDER BY ln(count(*)) DESC, 1 LIMIT 100",
+                "SELECT host FROM docs # GROUP BY 1 ORDER BY -count(*), 1 LIMIT 100",
+                "SELECT host FROM docs # GROUP BY 1 ORDER BY now() - max(fetched), 1 LIMIT 20",
+                "SELECT date_trunc('hour', fetched) FROM docs # GROUP BY 1 ORDER BY min(fetched) DESC LIMIT 24",
+                "SELECT lang, host FROM docs # GROUP BY 1, 2 ORDER BY 1, avg(score) DESC, 2 LIMIT 200",
+                "SELECT host FROM docs # GROUP BY 1 HAVING avg(score) > 1 ORDER BY 1",
+                "SELECT host FROM docs # GROUP BY 1 HAVING avg(score) > 33 AND minitable_sample_rows() >= 10 ORDER BY 1",
                 "SELECT host, avg(score) FROM docs # GROUP BY 1 ORDER BY 1 LIMIT 10"
             })
     void othersAreAnsweredInTheirOrder(String template) {

@@ -1,0 +1,101 @@
+package io.minitable.sql.estimate;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that an estimate was aggregated from. If one estimate has all the rows of another, the two are equal only because the
+ * sample has no row that tells them apart, as with {@code count(*) FILTER (WHERE ok)} and {@code count(*)}, or {@code min} and
+ * {@code max}. Others can tie by chance.
+ *
+ * @param value the aggregate, or an expression of several
+ * @param conditions what its rows have passed, and the value that it takes from them. Columns go by their names alone, so that
+ *     two subqueries of one table can be compared.
+ */
+record Basis(Scalar value, Set<Scalar> conditions) {
+    /** Sums of the same floats can differ in their last digits. */
+    private static final double LAST_DIGITS = 1e-12;
+
+    /** A distinct count of values that never repeat only comes near to the count of their rows. */
+    private static final double EXTRAPOLATED = 0.25;
+
+    static Basis of(Aggregate aggregate, RowPath path) {
+        Stream<Scalar> own = aggregate.children().stream()
+                .map(path::inline)
+                .flatMap(Basis::partsOf)
+                .filter(part -> !(part instanceof Constant))
+                .filter(part -> !(aggregate.name().equals("count")
+                        && part instanceof Variable
+                        && !part.type().equals(SqlType.BOOLEAN)));
+        return new Basis(
+                byNames(path.inline(aggregate)),
+                Stream.concat(path.conditions().stream(), own)
+                        .map(Basis::byNames)
+                        .collect(toSet()));
+    }
+
+    private static Stream<Scalar> partsOf(Scalar value) {
+        if (value instanceof Cast cast) {
+            return partsOf(cast.value());
+        }
+        return Survey.picked(value)
+                .map(picked -> Stream.concat(partsOf(value.children().getFirst()), partsOf(picked)))
+                .orElseGet(() -> Scalars.conjuncts(value).stream());
+    }
+
+    private static Scalar byNames(Scalar value) {
+        return Trees.replace(
+                value, part -> part instanceof Variable column ? new Variable(0, column.name(), column.type()) : part);
+    }
+
+    /** Of a call, as far as it follows from its operands'. */
+    static @Nullable Basis follow(Call call, List<Read> operands) {
+        Basis first = operands.getFirst().meaning().basis();
+        Basis last = operands.getLast().meaning().basis();
+        return switch (call.name()) {
+            case "coalesce", "nullif" -> first;
+            case "+", "-" ->
+                first == null || last == null
+                        ? null
+                        : new Basis(
+                                call, Sets.union(Sets.intersection(first.conditions, last.conditions), Set.of(call)));
+            default -> null;
+        };
+    }
+
+    /** If one of the two has all the other's rows, the share by which they may differ while no sampled row tells them apart. */
+    static OptionalDouble tieBetween(Read left, Read right) {
+        Basis one = left.meaning().basis();
+        Basis other = right.meaning().basis();
+        if (one == null
+                || other == null
+                || one.equals(other)
+                || !(one.conditions.containsAll(other.conditions) || other.conditions.containsAll(one.conditions))) {
+            return OptionalDouble.empty();
+        }
+        boolean isMixed = (isExtrapolated(left) && right.meaning().kind() == Meaning.Kind.TOTAL)
+                || (isExtrapolated(right) && left.meaning().kind() == Meaning.Kind.TOTAL);
+        return OptionalDouble.of(isMixed ? EXTRAPOLATED : LAST_DIGITS);
+    }
+
+    private static boolean isExtrapolated(Read count) {
+        return count.meaning().kind() == Meaning.Kind.STATISTIC
+                && count.meaning().oneRow() != null;
+    }
+}

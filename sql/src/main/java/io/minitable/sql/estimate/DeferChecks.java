@@ -1,0 +1,133 @@
+package io.minitable.sql.estimate;
+
+import com.google.common.collect.Sets;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.MergeProjections;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Moves the checks of what each group shows above the limits, filters and joins that leave groups out, so that a group that is
+ * never shown cannot have the query refused. Those are the columns that need {@link Witnesses}, and the test of {@link LoneKeys}.
+ *
+ * <pre>
+ * Limit(Sort[n](Project[n, label = checked(a)](groups)))  →  Project[n, label = checked(a)](Limit(Sort[n](Project[n, a](groups))))
+ * </pre>
+ */
+final class DeferChecks {
+    private DeferChecks() {}
+
+    /** Rows without some of their columns and probes, but with what those are computed from. A column may use earlier ones. */
+    private record Unchecked(Relation rows, List<Binding> columns, List<Probe> probes) {
+        static Unchecked of(Relation rows) {
+            return new Unchecked(rows, List.of(), List.of());
+        }
+
+        boolean isWhole() {
+            return columns.isEmpty() && probes.isEmpty();
+        }
+
+        Set<Variable> needed() {
+            Set<Variable> needed =
+                    Trees.variables(columns.stream().map(Binding::value).toList());
+            probes.forEach(probe -> needed.addAll(Trees.variables(probe.totals())));
+            return needed;
+        }
+
+        /** The rows with their checks, and with these columns. */
+        Relation checked(List<Variable> wanted) {
+            Relation tested = rows;
+            for (Probe probe : probes) {
+                tested = probe.over(tested).attached();
+            }
+            for (Binding column : columns) {
+                tested = new Project(tested, Trees.append(Binding.passThrough(tested.columns()), column));
+            }
+            return new Project(tested, Binding.passThrough(wanted));
+        }
+    }
+
+    static Relation apply(Relation query) {
+        Relation deferred = Trees.rewrite(query, operator -> {
+            boolean dropsRows = operator instanceof Limit || operator instanceof Join || operator instanceof Filter;
+            Unchecked rows =
+                    dropsRows && Probe.at(operator).isEmpty() ? unchecked(operator, Set.of()) : Unchecked.of(operator);
+            return rows.isWhole() ? operator : rows.checked(operator.columns());
+        });
+        return deferred.equals(query) ? query : MergeProjections.apply(deferred);
+    }
+
+    /** Columns that are used on the way up stay where they are. */
+    private static Unchecked unchecked(Relation operator, Set<Variable> usedAbove) {
+        Optional<Probe> ofKeys = Probe.at(operator).filter(probe -> probe.test() == Probe.Test.SEVERAL_KEYS);
+        if (ofKeys.isPresent()) {
+            Unchecked input = unchecked(ofKeys.get().rows(), usedAbove);
+            return new Unchecked(input.rows, input.columns, Trees.append(input.probes, ofKeys.get()));
+        }
+        Set<Variable> used = Sets.union(usedAbove, Trees.variables(operator.scalars()));
+        return switch (operator) {
+            case Project project -> projected(project, usedAbove);
+            case Join join
+            when join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT -> {
+                Unchecked left = unchecked(join.left(), Sets.union(used, Trees.outerVariables(join.right())));
+                Unchecked right =
+                        join.kind() == JoinKind.INNER ? unchecked(join.right(), used) : Unchecked.of(join.right());
+                yield new Unchecked(
+                        new Join(join.kind(), left.rows, right.rows, join.condition()),
+                        Stream.concat(left.columns.stream(), right.columns.stream())
+                                .toList(),
+                        Stream.concat(left.probes.stream(), right.probes.stream())
+                                .toList());
+            }
+            case Filter _, Sort _, Limit _, Windowing _
+            when CommonUse.at(operator).isEmpty() -> {
+                Unchecked input = unchecked(operator.inputs().getFirst(), used);
+                yield new Unchecked(operator.map(_ -> input.rows, scalar -> scalar), input.columns, input.probes);
+            }
+            default -> Unchecked.of(operator);
+        };
+    }
+
+    private static Unchecked projected(Project project, Set<Variable> usedAbove) {
+        Predicate<Binding> mayWait =
+                binding -> !usedAbove.contains(binding.variable()) && Trees.isMovable(binding.value());
+        Unchecked input = unchecked(
+                project.input(),
+                Trees.variables(project.bindings().stream()
+                        .filter(mayWait.negate())
+                        .map(Binding::value)
+                        .toList()));
+        List<Variable> waiting = Binding.variables(input.columns);
+        List<Binding> kept = new ArrayList<>();
+        List<Binding> columns = new ArrayList<>(input.columns);
+        for (Binding binding : project.bindings()) {
+            if (!waiting.contains(binding.variable())) {
+                boolean waits = mayWait.test(binding)
+                        && Scalars.contains(
+                                binding.value(), part -> Scaling.needsWitness(part) || waiting.contains(part));
+                (waits ? columns : kept).add(binding);
+            }
+        }
+        Set<Variable> needed = new Unchecked(project, columns, input.probes).needed();
+        needed.retainAll(input.rows.columns());
+        Binding.variables(kept).forEach(needed::remove);
+        kept.addAll(Binding.passThrough(List.copyOf(needed)));
+        return new Unchecked(new Project(input.rows, kept), columns, input.probes);
+    }
+}
