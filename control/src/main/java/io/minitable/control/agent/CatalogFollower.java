@@ -139,7 +139,7 @@ final class CatalogFollower {
                 .setKnownVersion(current.version())
                 .setWait(wait)
                 .setNodeId(nodeId)
-                .setSavedVersion(savedVersion)
+                .setSavedVersion(wait ? 0 : savedVersion)
                 .build();
     }
 
