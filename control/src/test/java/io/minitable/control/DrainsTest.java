@@ -66,6 +66,17 @@ class DrainsTest {
     }
 
     @Test
+    void soDoesOneThatNoHeartbeatHasListedYet() throws IOException {
+        var _ = startKeeper();
+        Path file = Path.of(kept().getFirst().getName());
+        Files.delete(file);
+        cluster.runUntil(() -> kept().isEmpty());
+        Files.createFile(file);
+
+        cluster.assertRefused(client.drainNode("keeper"), SqlState.NOT_IN_PREREQUISITE_STATE);
+    }
+
+    @Test
     void theFilesOfANodeThatIsDownStayListedUnderANewLeaderUntilItIsGivenUp() throws IOException {
         startKeeper().crash();
         cluster.leader().crash();

@@ -12,6 +12,7 @@ import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaCondition;
+import io.minitable.protocol.SettingAsideResponse;
 import io.minitable.protocol.SplitTabletRequest;
 import io.minitable.protocol.TabletAdminResponse;
 import io.minitable.protocol.TabletDescriptor;
@@ -126,6 +127,10 @@ final class ModelTablets {
             serve(TabletAdminMethods.TRANSFER_LEADER, this::transfer);
             serve(TabletAdminMethods.DELETE_REPLICA, this::delete);
             serve(TabletAdminMethods.ABANDON, this::abandon);
+            process.rpc()
+                    .serve(
+                            TabletAdminMethods.SETTING_ASIDE,
+                            _ -> CompletableFuture.completedFuture(SettingAsideResponse.getDefaultInstance()));
             process.rpc()
                     .serve(
                             TabletAdminMethods.INSPECT,

@@ -108,6 +108,26 @@ class OneHistoryTest {
     }
 
     @Test
+    void rolesAndViewsComeBackAfterASecondRollbackToo() {
+        cluster.createTable("docs", 1);
+        Runnable goBack = copyControllers();
+        cluster.await(
+                client.createRole(SqlRole.newBuilder().setName("dismissed").build()));
+        cluster.await(client.createView(
+                ViewDescriptor.newBuilder().setName("one").setSql("select 1").build(), false));
+        addColumn("salary");
+        goBack.run();
+        Runnable goBackAgain = copyControllers();
+        cluster.await(client.dropRole("dismissed"));
+        cluster.await(client.dropViews(List.of("one"), false));
+
+        goBackAgain.run();
+
+        assertThat(catalog().state().getRolesList()).isEmpty();
+        assertThat(catalog().views().all()).isEmpty();
+    }
+
+    @Test
     void forgottenSampleCallsKeepTheirEffect() {
         cluster.createTable("docs", 1);
         cluster.await(client.createSample("docs", Rate.parse("0.1%")));

@@ -10,6 +10,7 @@ import io.minitable.protocol.Empty;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
 import io.minitable.protocol.KeptData;
+import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogRequest;
@@ -103,6 +104,7 @@ public final class NodeAgent implements Cluster, Role {
             NodeAgent agent = new NodeAgent(environment, controllerAddresses, roles, memory);
             environment.loop().execute(agent::sendHeartbeat);
             environment.loop().execute(agent::lookAside);
+            environment.rpc().serve(ControlMethods.LOOK_ASIDE, _ -> agent.look());
             if (roles.contains(NodeRole.GATEWAY)) {
                 environment.loop().execute(agent.lease::keepRenewing);
             }
@@ -128,12 +130,16 @@ public final class NodeAgent implements Cluster, Role {
 
     private void lookAside() {
         if (!stopped) {
-            disk.call(memory::setAside).whenComplete((found, failure) -> {
-                setAside = failure == null ? found : setAside;
-                lookedAside |= failure == null;
-                environment.loop().schedule(ASIDE_INTERVAL, this::lookAside);
-            });
+            look().whenComplete((_, _) -> environment.loop().schedule(ASIDE_INTERVAL, this::lookAside));
         }
+    }
+
+    private CompletableFuture<ListKeptDataResponse> look() {
+        return disk.call(memory::setAside).thenApply(found -> {
+            setAside = found;
+            lookedAside = true;
+            return ListKeptDataResponse.newBuilder().addAllKept(found).build();
+        });
     }
 
     private static NodeDescription describe(Environment environment, Collection<NodeRole> roles) {

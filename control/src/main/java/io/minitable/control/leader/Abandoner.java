@@ -42,12 +42,14 @@ record Abandoner(Term term, NodeTracker nodes, TabletTracker tablets, TabletComm
         send(node, table, spared, request.setHeldKeys(entry.getPredecessorKeys()));
     }
 
+    /** A replica stays while no other tablet has taken its keys, since they may yet have to go on from it. */
     void setAside(NodeRef node, TableTablets table, long tabletId) {
         commands.inspect(node, tabletId)
                 .thenAccept(answer -> answer.ifPresent(held -> {
                     List<TabletEntry> heirs =
                             table.overlapping(Messages.range(held.getTablet().getKeys()));
-                    if (heirs.stream().noneMatch(heir -> isAboutToStart(heir, node))) {
+                    if (heirs.stream()
+                            .noneMatch(heir -> isAboutToStart(heir, node) || tablets.isGivenUp(heir.getTablet()))) {
                         send(node, table, heirs, request(table, tabletId));
                     }
                 }));

@@ -21,7 +21,25 @@ final class Belongings {
     }
 
     int count(NodeRecord node) {
-        return forgottenTables(node).size() + node.getSetAsideCount() + (mustYieldVote(node) ? 1 : 0);
+        return forgottenTables(node).size()
+                + countFormerReplicas(node)
+                + node.getSetAsideCount()
+                + (mustYieldVote(node) ? 1 : 0);
+    }
+
+    /** Those that their tablet has left or that a force has given up. Either may be the last copy of some rows. */
+    int countFormerReplicas(NodeRecord node) {
+        long nodeId = NodeRegistry.refOf(node).getId();
+        return (int) tablets.replicasIfUp(nodeId).stream()
+                .filter(replica -> term.directory()
+                        .table(replica.getTableId())
+                        .filter(table -> !table.isRetired())
+                        .isPresent())
+                .filter(replica -> term.directory()
+                        .tablet(replica.getTabletId())
+                        .filter(entry -> TableLifecycle.isMember(entry.getTablet(), nodeId))
+                        .isEmpty())
+                .count();
     }
 
     List<Long> forgottenTables(NodeRecord node) {

@@ -6,10 +6,13 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.methods.ControlMethods;
+import io.minitable.rpc.methods.TabletAdminMethods;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +23,16 @@ final class Drains {
     private final Survey survey;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
+    private final TabletCommands commands;
     private final Belongings belongings;
     private boolean drainProposed;
 
-    Drains(Term term, Survey survey, NodeTracker nodes, TabletTracker tablets) {
+    Drains(Term term, Survey survey, NodeTracker nodes, TabletTracker tablets, TabletCommands commands) {
         this.term = term;
         this.survey = survey;
         this.nodes = nodes;
         this.tablets = tablets;
+        this.commands = commands;
         this.belongings = new Belongings(term, tablets);
     }
 
@@ -83,11 +88,41 @@ final class Drains {
         if (belongings.mustYieldVote(node)) {
             return waiting(name + " still votes, until the controllers' --join names a new one in its place");
         }
-        boolean unreported = NodeRegistry.hasRole(node, NodeRole.TABLET) && !tablets.hasReported(leaving.getId());
-        if (nodes.isUp(leaving.getId()) && (unreported || !nodes.hasListedFiles(leaving.getId()))) {
-            return waiting(name + " has yet to say what it keeps");
+        if (!nodes.isUp(leaving.getId())) {
+            return conclude(node);
         }
-        List<Long> tables = unreported
+        if (belongings.countFormerReplicas(node) > 0) {
+            return waiting(name + " has yet to delete its former replicas, or set them aside");
+        }
+        return hasListedAll(node)
+                .thenCompose(listed -> listed ? conclude(node) : waiting(name + " has yet to say what it keeps"));
+    }
+
+    /** Rows go from a replica to a file, so they are looked for in that order. */
+    private CompletableFuture<Boolean> hasListedAll(NodeRecord node) {
+        NodeRef leaving = NodeRegistry.refOf(node);
+        Empty question = Empty.getDefaultInstance();
+        CompletableFuture<Boolean> idle = NodeRegistry.hasRole(node, NodeRole.TABLET)
+                ? commands.ask(leaving, TabletAdminMethods.SETTING_ASIDE, question)
+                        .thenApply(answer -> !isUnreported(node)
+                                && belongings.countFormerReplicas(node) == 0
+                                && answer.filter(server -> !server.getBusy()).isPresent())
+                : CompletableFuture.completedFuture(true);
+        return idle.thenCompose(isIdle -> commands.ask(leaving, ControlMethods.LOOK_ASIDE, question)
+                .thenApply(found -> isIdle
+                        && found.filter(files -> files.getKeptList().equals(node.getSetAsideList()))
+                                .isPresent()));
+    }
+
+    private boolean isUnreported(NodeRecord node) {
+        return NodeRegistry.hasRole(node, NodeRole.TABLET)
+                && !tablets.hasReported(NodeRegistry.refOf(node).getId());
+    }
+
+    private CompletableFuture<Operation> conclude(NodeRecord node) {
+        NodeRef leaving = NodeRegistry.refOf(node);
+        String name = leaving.getName();
+        List<Long> tables = isUnreported(node)
                 ? term.state().catalog().state().getKeptTablesList().stream()
                         .map(kept -> kept.getTable().getId())
                         .toList()

@@ -89,9 +89,9 @@ public final class Leader {
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
         catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread);
         placementOperations = new PlacementOperations(term, nodes, tablets, changes, merges);
-        drains = new Drains(term, survey, nodes, tablets);
+        drains = new Drains(term, survey, nodes, tablets, commands);
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
-        reminders = new Reminders(term, tablets);
+        reminders = new Reminders(term, nodes, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
         listings = new Listings(term, survey, nodes, tablets);
         rounds = new Rounds(term, survey, nodes, tablets, lifecycle, placement, listings, kept);

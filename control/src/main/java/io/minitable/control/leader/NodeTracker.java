@@ -205,7 +205,7 @@ final class NodeTracker {
     }
 
     /** Whether the state has the node's latest list of what it has set aside. */
-    boolean hasListedFiles(long nodeId) {
+    private boolean hasListedFiles(long nodeId) {
         HeartbeatRequest last = heartbeats.get(nodeId);
         return last != null
                 && !last.getYetToLook()

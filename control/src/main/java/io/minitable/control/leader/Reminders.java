@@ -1,16 +1,24 @@
 package io.minitable.control.leader;
 
 import io.minitable.control.state.NodeRegistry;
+import io.minitable.control.state.Reminder;
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletReport;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +28,16 @@ final class Reminders {
     private static final Logger LOG = LoggerFactory.getLogger(Reminders.class);
     private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(1);
 
+    /** How long a new leader waits for the tablets to say whether they know of a forgotten drop of a column. */
+    private static final Duration REPORT_PATIENCE = Duration.ofSeconds(8);
+
     private final Term term;
+    private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final Deadline nextAnnouncement = new Deadline();
 
-    Reminders(Term term, TabletTracker tablets) {
+    Reminders(Term term, NodeTracker nodes, TabletTracker tablets) {
+        this.nodes = nodes;
         this.tablets = tablets;
         this.term = term;
     }
@@ -49,13 +62,40 @@ final class Reminders {
         if (own.accountsFor(remembered.getVersion())) {
             return Futures.done();
         }
+        ControlCommand.RecallCatalog.Builder command =
+                ControlCommand.RecallCatalog.newBuilder().setCatalog(remembered);
+        remembered.getTablesList().stream()
+                .filter(this::hasDroppedEverywhere)
+                .forEach(table -> command.addAlteredTableIds(table.getId()));
         LOG.error(
                 "The controllers have gone back in time: a node remembers catalog version {}. Its columns and roles are taken"
                         + " over, and minitable.kept_data lists the tables that were forgotten",
                 remembered.getVersion());
         return term.log()
-                .propose(ControlCommand.newBuilder().setRecall(remembered))
+                .propose(ControlCommand.newBuilder().setRecallCatalog(command))
                 .thenRun(tablets::askForFullReports);
+    }
+
+    /** Whether the table has dropped a column that the controllers still list, and all its tablets have logged that. */
+    private boolean hasDroppedEverywhere(TableDescriptor remembered) {
+        Optional<TableDescriptor> present = term.state()
+                .catalog()
+                .table(remembered.getId())
+                .map(Catalog.Table::descriptor)
+                .filter(table -> Reminder.dropsColumn(remembered, table));
+        if (present.isEmpty()) {
+            return false;
+        }
+        List<TabletReport> reports = tablets.reportsOf(remembered.getId());
+        KeyRangeMap<Boolean> reported = new KeyRangeMap<>();
+        reports.forEach(report -> reported.put(Messages.range(report.getTablet().getKeys()), true));
+        long known = Math.max(remembered.getAlteredVersion(), present.get().getAlteredVersion() + 1);
+        boolean everywhere = reported.gaps(KeyRange.ALL).isEmpty()
+                && reports.stream().allMatch(report -> report.getAlteredVersion() >= known);
+        if (!everywhere && nodes.listeningFor().compareTo(REPORT_PATIENCE) < 0) {
+            throw term.tryAgain();
+        }
+        return everywhere;
     }
 
     /** Two controllers that a force left behind can elect a leader, which no node may happen to remind. */

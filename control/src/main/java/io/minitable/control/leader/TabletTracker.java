@@ -150,6 +150,14 @@ final class TabletTracker {
         return statuses.computeIfAbsent(tabletId, _ -> new TabletStatus());
     }
 
+    /** The last report of each of the table's tablets that has had a leader in this term. */
+    List<TabletReport> reportsOf(long tableId) {
+        return statuses.values().stream()
+                .map(TabletStatus::report)
+                .filter(report -> report.getTablet().getTableId() == tableId)
+                .toList();
+    }
+
     /** Whether the directory is behind the tablet's last report. */
     boolean isChanging(long tabletId) {
         return unrecorded.containsKey(tabletId);
@@ -166,6 +174,19 @@ final class TabletTracker {
     Optional<TabletReplicaReport> replica(long nodeId, long tabletId) {
         return Optional.ofNullable(inventories.get(nodeId))
                 .map(inventory -> inventory.replicas().get(tabletId));
+    }
+
+    Collection<TabletReplicaReport> replicasIfUp(long nodeId) {
+        Inventory inventory = inventories.get(nodeId);
+        return inventory != null && nodes.isUp(nodeId) ? inventory.replicas().values() : List.of();
+    }
+
+    /** Controllers that forgot a force list the tablet that it gave up, until its successor reports or it is forced again. */
+    boolean isGivenUp(TabletDescriptor tablet) {
+        return term.directory()
+                .table(tablet.getTableId())
+                .filter(table -> table.hasAbandoned(tablet.getTabletId()))
+                .isPresent();
     }
 
     /** Whether a server that is up has its rows, as a member or not. */
@@ -207,6 +228,7 @@ final class TabletTracker {
                 .filter(voter -> nodes.isUp(voter.getId()))
                 .count();
         boolean leads = !hasGoneBack(tablet)
+                && !isGivenUp(tablet)
                 && nodes.isUp(nodeId)
                 && votersUp > tablet.getVotersCount() / 2
                 && replica(nodeId, tablet.getTabletId())
@@ -227,6 +249,10 @@ final class TabletTracker {
         List<String> troubles = new ArrayList<>();
         if (hasGoneBack(tablet)) {
             troubles.add("it has gone back in time, to before a split or a move, and has to be forced");
+        }
+        if (isGivenUp(tablet)) {
+            troubles.add(
+                    "a force that the controllers had forgotten gave it up, and no server in reach leads its successor");
         }
         for (NodeRef voter : tablet.getVotersList()) {
             Optional<TabletReplicaReport> replica = replica(voter.getId(), tablet.getTabletId());

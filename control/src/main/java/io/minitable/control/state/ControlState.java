@@ -192,7 +192,8 @@ public final class ControlState {
                         plugin(command.getPlugin()).apply(command.getPlugin().getBytes(), catalog));
             case SKIP_LOST_HISTORY -> skipLostHistory();
             case FORCE_CONTROLLERS -> forceControllers(command.getForceControllers());
-            case RECALL -> forgotten.recall(new Catalog(command.getRecall()));
+            case RECALL -> forgotten.recall(new Reminder(new Catalog(command.getRecall()), Optional.empty()));
+            case RECALL_CATALOG -> forgotten.recall(Reminder.of(command.getRecallCatalog()));
             case RESTORE_TABLE -> result.setId(forgotten.restore(command.getRestoreTable()));
             case DISCARD_TABLE -> forgotten.discard(command.getDiscardTable().getTableId());
             case WITHDRAW_REQUEST_ID -> throw SqlState.QUERY_CANCELED.error("the command was withdrawn");

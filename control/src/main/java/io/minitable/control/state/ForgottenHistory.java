@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
  * Makes up for what controllers forgot by going back in time, from a catalog that a node remembers.
  *
  * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, views, sample rates and
- * the names and defaults of tables and columns, unless they have changed since. A table whose making or end was forgotten is kept out of service with all its data, until an operator
+ * the names and defaults of tables and columns, unless they have changed since. A table whose making or end was forgotten, or whose tablets may have forgotten
+ * that a column was dropped, is kept out of service with all its data, until an operator
  * recovers or discards it.
  */
 final class ForgottenHistory {
@@ -38,7 +39,8 @@ final class ForgottenHistory {
         this.forces = forces;
     }
 
-    void recall(Catalog remembered) {
+    void recall(Reminder reminder) {
+        Catalog remembered = reminder.catalog();
         if (store.catalog().accountsFor(remembered.version())) {
             return;
         }
@@ -51,13 +53,12 @@ final class ForgottenHistory {
             }
         }
         recallNames(remembered);
-        remembered.tables().forEach(table -> recall(table.descriptor()));
-        remembered.state().getKeptTablesList().forEach(kept -> recall(kept.getTable()));
-        recallViews(remembered);
+        remembered.tables().forEach(table -> recall(table.descriptor(), reminder));
+        remembered.state().getKeptTablesList().forEach(kept -> recall(kept.getTable(), reminder));
+        recallViews(reminder);
         store.edit(next -> {
             next.addRecalledVersions(remembered.version());
-            if (remembered.accountsFor(next.getRolesVersion())
-                    && remembered.state().getRolesVersion() > next.getRolesVersion()) {
+            if (reminder.outdates(next.getRolesVersion(), remembered.state().getRolesVersion())) {
                 next.clearRoles()
                         .addAllRoles(remembered.state().getRolesList())
                         .setRolesVersion(remembered.state().getRolesVersion());
@@ -84,11 +85,11 @@ final class ForgottenHistory {
     }
 
     /** A view knows its sources by name, so one is left out if a name of its has come to mean another table. */
-    private void recallViews(Catalog remembered) {
+    private void recallViews(Reminder reminder) {
+        Catalog remembered = reminder.catalog();
         Catalog present = store.catalog();
         long version = remembered.state().getViewsVersion();
-        if (remembered.accountsFor(present.state().getViewsVersion())
-                && version > present.state().getViewsVersion()) {
+        if (reminder.outdates(present.state().getViewsVersion(), version)) {
             Set<String> misread = remembered
                     .views()
                     .withReaders(present.tables().stream()
@@ -106,19 +107,24 @@ final class ForgottenHistory {
         }
     }
 
-    private void recall(TableDescriptor remembered) {
+    private void recall(TableDescriptor remembered, Reminder reminder) {
         long id = remembered.getId();
+        boolean mayDrop = reminder.mayDropColumnsOf(id);
         Optional<KeptTable> kept = store.catalog().keptTable(id);
         if (kept.isPresent()) {
             store.keep(kept.get().toBuilder()
-                    .setTable(merged(kept.get().getTable(), remembered))
+                    .setTable(merged(kept.get().getTable(), remembered, mayDrop))
                     .build());
         } else if (store.catalog().table(id).isPresent()) {
             forces.abandon(id, remembered.getAbandonedTabletIdsList());
             TableDescriptor present = store.catalog().table(id).orElseThrow().descriptor();
-            TableDescriptor merged = merged(present, remembered);
+            TableDescriptor merged = merged(present, remembered, mayDrop);
             List<ColumnDescriptor> columns = present.getSchema().getColumnsList();
-            if (IntStream.range(0, columns.size())
+            if (!mayDrop && Reminder.dropsColumn(remembered, present)) {
+                takeOutOfService(
+                        merged,
+                        "the controllers forgot that a column was dropped, and its tablets may have forgotten too, so it is kept");
+            } else if (IntStream.range(0, columns.size())
                     .allMatch(i -> Alterations.isSameColumn(
                             columns.get(i), merged.getSchema().getColumns(i)))) {
                 store.put(merged);
@@ -131,7 +137,7 @@ final class ForgottenHistory {
     }
 
     /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */
-    private TableDescriptor merged(TableDescriptor own, TableDescriptor remembered) {
+    private TableDescriptor merged(TableDescriptor own, TableDescriptor remembered, boolean mayDrop) {
         TableDescriptor present = remembered.getSamplesVersion() > own.getSamplesVersion()
                 ? SampleBands.withRatesOf(own, remembered, store::nextId)
                 : own;
@@ -147,7 +153,7 @@ final class ForgottenHistory {
                 ColumnDescriptor known = schema.getColumns(position);
                 schema.setColumns(
                         position,
-                        (column.getDropped() || (isNewer && !known.getDropped()) ? column : known)
+                        ((column.getDropped() ? mayDrop : isNewer && !known.getDropped()) ? column : known)
                                 .toBuilder().setNotNull(column.getNotNull() && known.getNotNull()));
             } else if (!schema.getKeyColumnsList().contains(position)) {
                 schema.setColumns(position, Messages.of(Column.of("_mixed_" + (position + 1), ColumnType.BYTEA)));

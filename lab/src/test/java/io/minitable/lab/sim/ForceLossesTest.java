@@ -9,6 +9,7 @@ import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
+import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,26 @@ class ForceLossesTest {
                                         && Messages.range(loss.getKeys()).contains(Key.of(KEY))
                                         && loss.getFrom() < lostWrite
                                         && lostWrite <= loss.getTo()));
+    }
+
+    @Test
+    void aReturnedServerIsNotDrainedBeforeItsRowsAreInAFile() {
+        writeWithoutTheThird();
+        force();
+        scene.cluster.add("t5", NodeRole.TABLET);
+        scene.runSeconds(10);
+        SimulatedNode returned = majority.getFirst();
+        scene.network.hold(packet -> packet.message() instanceof AbandonReplicaRequest);
+        returned.revive();
+        scene.runSeconds(3);
+
+        CompletableFuture<String> drain = scene.cluster.control().drainNode(returned.name());
+        scene.runSeconds(5);
+        assertThat(drain).isNotDone();
+        scene.network.release();
+        scene.runUntil(drain::isDone);
+
+        assertThat(returned.disks().aside()).isNotEmpty();
     }
 
     @Test

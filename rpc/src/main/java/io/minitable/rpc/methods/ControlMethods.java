@@ -33,6 +33,10 @@ public final class ControlMethods {
     public static final Method<Empty, ListKeptDataResponse> LIST_KEPT_DATA =
             Method.bulk("control.list_kept_data", Empty.parser(), ListKeptDataResponse.parser());
 
+    /** To any node, which looks in its folder now. */
+    public static final Method<Empty, ListKeptDataResponse> LOOK_ASIDE =
+            Method.bulk("control.look_aside", Empty.parser(), ListKeptDataResponse.parser());
+
     /** Tells the leader of a catalog that it has forgotten. */
     public static final Method<CatalogState, Empty> REMIND =
             Method.bulk("control.remind", CatalogState.parser(), Empty.parser());

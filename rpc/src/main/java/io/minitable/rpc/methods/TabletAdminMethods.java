@@ -8,6 +8,7 @@ import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DamagedRowsRequest;
 import io.minitable.protocol.DamagedRowsResponse;
 import io.minitable.protocol.DeleteReplicaRequest;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.FreezeTabletRequest;
 import io.minitable.protocol.FreezeTabletResponse;
 import io.minitable.protocol.FrozenState;
@@ -15,6 +16,7 @@ import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.SealTabletRequest;
 import io.minitable.protocol.SetReplicasRequest;
+import io.minitable.protocol.SettingAsideResponse;
 import io.minitable.protocol.SplitTabletRequest;
 import io.minitable.protocol.TabletAdminResponse;
 import io.minitable.protocol.TabletServerReport;
@@ -55,6 +57,8 @@ public final class TabletAdminMethods {
             Method.live("tablet_admin.delete_replica", DeleteReplicaRequest.parser(), TabletAdminResponse.parser());
     public static final Method<InspectReplicaRequest, InspectReplicaResponse> INSPECT =
             Method.live("tablet_admin.inspect", InspectReplicaRequest.parser(), InspectReplicaResponse.parser());
+    public static final Method<Empty, SettingAsideResponse> SETTING_ASIDE =
+            Method.live("tablet_admin.setting_aside", Empty.parser(), SettingAsideResponse.parser());
     public static final Method<AbandonReplicaRequest, TabletAdminResponse> ABANDON =
             Method.live("tablet_admin.abandon", AbandonReplicaRequest.parser(), TabletAdminResponse.parser());
     public static final Method<TabletServerReport, TabletServerReportResponse> REPORT =

@@ -107,6 +107,10 @@ public final class Abandonments {
         withdraw(replica, request);
     }
 
+    public boolean isBusy() {
+        return replicas.all().stream().anyMatch(replica -> !replica.isServing());
+    }
+
     private void withdraw(Replica replica, AbandonReplicaRequest request) {
         replica.withdraw();
         host.withdraw(replica.id(), () -> finish(replica, request));

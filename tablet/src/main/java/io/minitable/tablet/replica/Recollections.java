@@ -70,6 +70,9 @@ public final class Recollections {
 
     private boolean stopping;
 
+    /** How many of those that were found to be of a lost history have yet to reach their file. */
+    private int unfiled;
+
     /** The lineages with which replicas have been copied aside, by tablet. */
     private final Map<Long, Lineage> copied = new HashMap<>();
 
@@ -176,6 +179,11 @@ public final class Recollections {
         }
     }
 
+    /** Whether the rows of a destroyed replica are neither acquitted nor in a file yet. */
+    public boolean holdsRows() {
+        return unfiled > 0 || waiting.stream().anyMatch(destroyed -> destroyed.rows != null);
+    }
+
     /** For a server that stops: completes once no destroyed replica's rows are only in memory, or they cannot be written. */
     public CompletableFuture<Void> keepUnjudged() {
         stopping = true;
@@ -232,6 +240,10 @@ public final class Recollections {
 
     private void take(Destroyed told, boolean isForked) {
         if (isForked) {
+            if (told.rows != null) {
+                unfiled++;
+                told.dropped.thenRun(() -> unfiled--);
+            }
             fileSoon(told, GONE_BACK);
         } else if (!told.mayHaveFile) {
             told.dropRows();

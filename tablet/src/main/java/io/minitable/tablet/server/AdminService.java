@@ -14,6 +14,7 @@ import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.SealTabletRequest;
 import io.minitable.protocol.SetReplicasRequest;
+import io.minitable.protocol.SettingAsideResponse;
 import io.minitable.protocol.SplitTabletRequest;
 import io.minitable.protocol.TabletAdminResponse;
 import io.minitable.protocol.TabletCommand;
@@ -82,6 +83,11 @@ public final class AdminService {
         rpc.serve(TabletAdminMethods.DELETE_REPLICA, this::deleteReplica);
         rpc.serve(TabletAdminMethods.INSPECT, this::inspect);
         rpc.serve(TabletAdminMethods.ABANDON, this::abandon);
+        rpc.serve(
+                TabletAdminMethods.SETTING_ASIDE,
+                _ -> CompletableFuture.completedFuture(SettingAsideResponse.newBuilder()
+                        .setBusy(abandonments.isBusy() || recollections.holdsRows())
+                        .build()));
     }
 
     private CompletableFuture<TabletAdminResponse> create(CreateTabletRequest request) {

@@ -1,0 +1,98 @@
+package io.minitable.lab.sim;
+
+import static io.minitable.lab.sim.SampleScene.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Column;
+import io.minitable.protocol.KeptData;
+import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.cluster.Catalog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Controllers and tablets go back together, and a gateway then tells of a history that the tablets never had. */
+class LateReminderTest {
+    private static final long KEY = 40;
+
+    private final SampleScene scene = new SampleScene(1, Map.of("controller.repair_after", "5min"), "100%");
+    private final Catalog.Table table = scene.table();
+    private final List<SimulatedNode> gateways = scene.cluster.nodes(NodeRole.GATEWAY);
+    private final Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aColumnThatTheTabletsStillHaveIsKeptWithItsTable(boolean late) {
+        backUpAllButGateways();
+        dropValue();
+
+        restore(late);
+
+        List<KeptData> kept = scene.world.await(scene.cluster.control().listKeptData());
+        assertThat(kept).singleElement().extracting(KeptData::getTableId).isEqualTo(table.id());
+        scene.world.await(scene.cluster.control().recoverTable(table.id(), TABLE));
+        assertThat(scene.table().schema().columns()).noneMatch(Column::dropped);
+        scene.finish();
+    }
+
+    @Test
+    void aDropThatOnlyTheControllersForgotIsTakenOver() {
+        backUp(scene.cluster.nodes(NodeRole.CONTROLLER));
+        dropValue();
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::restart);
+
+        restore(false);
+
+        assertThat(scene.table().schema().columns().getLast().dropped()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTabletWhoseSuccessorIsGoneCanBeForcedFromItsOwnReplicas(boolean late) {
+        backUpAllButGateways();
+        long tabletId = scene.tablet(KEY).getRoute().getTabletId();
+        scene.replicas(KEY).subList(0, 2).forEach(SimulatedNode::crash);
+        scene.force(KEY, false);
+
+        restore(late);
+
+        assertThat(scene.tablet(KEY).getDetail()).endsWith("force_tablet(" + tabletId + ", accept_data_loss => true)");
+        scene.force(KEY, false);
+        scene.finish();
+    }
+
+    private void dropValue() {
+        scene.world.await(scene.cluster
+                .control()
+                .alterTable(
+                        table,
+                        table.schema()
+                                .withColumn(1, table.schema().columns().get(1).asDropped(1)),
+                        List.of()));
+    }
+
+    private void backUpAllButGateways() {
+        backUp(scene.cluster.nodes().stream()
+                .filter(node -> !gateways.contains(node))
+                .toList());
+    }
+
+    private void backUp(List<SimulatedNode> nodes) {
+        scene.runSeconds(2);
+        nodes.forEach(node -> backups.put(node, node.backUp()));
+    }
+
+    private void restore(boolean remindLate) {
+        scene.runSeconds(2);
+        backups.keySet().forEach(SimulatedNode::crash);
+        List<String> away = remindLate ? List.of("g1", "g2", "operator") : List.of();
+        away.forEach(scene.network::isolate);
+        backups.forEach(SimulatedNode::restore);
+        scene.runSeconds(15);
+        scene.network.heal();
+        scene.runSeconds(15);
+    }
+}
