@@ -25,13 +25,18 @@ final class RowReads {
     private static final int KEYS_A_REQUEST = 8;
 
     private final Routes routes;
+    private final Table.RowSizes sizes;
     private final Function<TabletCall<GetRequest, GetResponse>, CompletableFuture<GetResponse>> caller;
     private final Map<Key, StoredRow> found = new HashMap<>();
     private final CompletableFuture<Map<Key, StoredRow>> result = new CompletableFuture<>();
     private int unread;
 
-    RowReads(Routes routes, Function<TabletCall<GetRequest, GetResponse>, CompletableFuture<GetResponse>> caller) {
+    RowReads(
+            Routes routes,
+            Table.RowSizes sizes,
+            Function<TabletCall<GetRequest, GetResponse>, CompletableFuture<GetResponse>> caller) {
         this.routes = routes;
+        this.sizes = sizes;
         this.caller = caller;
     }
 
@@ -95,7 +100,9 @@ final class RowReads {
                     elsewhere.add(key);
                 }
             }
-            return request.build();
+            return request.setMinValueBytes(sizes.leastValueBytes())
+                    .setMaxBytes(Math.clamp((long) sizes.averageBytes() * request.getKeysCount(), 0, Integer.MAX_VALUE))
+                    .build();
         }
     }
 }

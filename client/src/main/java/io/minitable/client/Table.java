@@ -45,6 +45,14 @@ public final class Table {
     /** Some rows of a scan, and the keys that are still to be read. */
     public record Page(List<Row> rows, Optional<KeyRange> rest) {}
 
+    /**
+     * Bounds a read of many rows.
+     *
+     * @param leastValueBytes rows whose values are shorter count as absent
+     * @param averageBytes if some neighbouring keys' rows take more for each key, the read fails with 54000; 0 for no limit
+     */
+    public record RowSizes(int leastValueBytes, int averageBytes) {}
+
     Table(Catalog.Table table, TableSession session, Runnable check) {
         this.table = table;
         this.session = session;
@@ -134,6 +142,11 @@ public final class Table {
 
     /** Reads the row as it is now. */
     public CompletableFuture<Optional<Row>> get(Key key) {
+        return get(key, 0);
+    }
+
+    /** As the other {@code get}, but fails with 54000 if the row takes more than this. */
+    public CompletableFuture<Optional<Row>> get(Key key, int maxBytes) {
         return call(new TabletCall<>(
                         key,
                         TabletMethods.GET,
@@ -141,6 +154,7 @@ public final class Table {
                                 .setTableId(id())
                                 .setTabletId(tablet.getTabletId())
                                 .addKeys(key.toByteString())
+                                .setMaxBytes(maxBytes)
                                 .build(),
                         response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
                         Attempts.PATIENCE))
@@ -149,8 +163,13 @@ public final class Table {
 
     /** Reads each key's row as {@link #get} does, with fewer requests. The rows are not of one moment. */
     public CompletableFuture<List<Optional<Row>>> getAll(List<Key> keys) {
+        return getAll(keys, new RowSizes(0, 0));
+    }
+
+    /** As the other {@code getAll}, for a caller that must know how much memory the rows can take. */
+    public CompletableFuture<List<Optional<Row>>> getAll(List<Key> keys, RowSizes sizes) {
         List<Key> asked = List.copyOf(keys);
-        return session.read(asked)
+        return session.read(asked, sizes)
                 .thenApply(found -> asked.stream()
                         .map(key -> Optional.ofNullable(found.get(key)).map(row -> Row.of(schema(), row)))
                         .toList());
@@ -171,6 +190,11 @@ public final class Table {
 
     /** Up to this many rows from the start of the range. A page may be short, or empty, before the range ends. */
     public CompletableFuture<Page> scanPage(KeyRange keys, int maxRows) {
+        return scanPage(keys, maxRows, 0);
+    }
+
+    /** As the other {@code scanPage}, with at most so many bytes. Fails with 54000 if the first row takes more. */
+    public CompletableFuture<Page> scanPage(KeyRange keys, int maxRows, int maxBytes) {
         return call(new TabletCall<>(
                         keys.start(),
                         TabletMethods.SCAN,
@@ -179,6 +203,7 @@ public final class Table {
                                 .setTabletId(tablet.getTabletId())
                                 .setKeys(Messages.of(keys))
                                 .setMaxRows(maxRows)
+                                .setMaxBytes(maxBytes)
                                 .build(),
                         response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
                         PAGE_TIMEOUT))

@@ -135,8 +135,9 @@ final class TableSession {
         return result;
     }
 
-    CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys) {
-        return admission.read(() -> environment.loop().submit(() -> new RowReads(routes, this::start).read(keys)));
+    CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys, Table.RowSizes sizes) {
+        return admission.read(() ->
+                environment.loop().submit(() -> new RowReads(routes, sizes, this::start).read(keys)));
     }
 
     CompletableFuture<Optional<String>> knownLeader(KeyRange keys) {

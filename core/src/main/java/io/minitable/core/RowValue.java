@@ -124,6 +124,11 @@ public final class RowValue {
                 byte[] cell = Cells.encode(value);
                 writeHeader(cell.length + LENGTH_BIAS);
                 out.writeBytes(cell);
+                // Padding can make gigabytes of a short statement.
+                if (out.size() > 2 * MAX_BYTES) {
+                    throw SqlState.LIMIT_EXCEEDED.error(
+                            "row is too big: at least " + out.size() + " bytes, and the limit is " + MAX_BYTES);
+                }
             }
         }
 

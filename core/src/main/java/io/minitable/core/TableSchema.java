@@ -24,6 +24,7 @@ public final class TableSchema {
     public static final int MAX_COLUMNS = 1600;
 
     private static final int DROPPED = -1;
+    private static final int MOST_FIXED_CELL_BYTES = 32;
 
     private final List<Column> columns;
     private final List<Integer> keyColumns;
@@ -218,6 +219,32 @@ public final class TableSchema {
             }
         }
         return bounded(cells.build());
+    }
+
+    /** The most bytes that the cells which this patch leaves alone can take. */
+    public long mostBytesBesides(ByteString patch) {
+        long bytes = 0;
+        RowValue.Cursor cells = new RowValue.Cursor(patch.toByteArray());
+        for (int position : cellColumns) {
+            cells.next();
+            if (cells.isAbsent() && position != DROPPED) {
+                ColumnType type = columns.get(position).type();
+                bytes += MOST_FIXED_CELL_BYTES
+                        + switch (type.kind()) {
+                            case VARCHAR, CHAR -> type.precision() == 0 ? RowValue.MAX_BYTES : 4L * type.precision();
+                            case TEXT, BYTEA, JSONB, ARRAY -> RowValue.MAX_BYTES;
+                            default -> 0;
+                        };
+            }
+        }
+        return bytes;
+    }
+
+    /** Fails with 54000 if the patch would make the row too large. */
+    public static void requireFits(ByteString row, ByteString patch) {
+        if (row.size() + patch.size() > RowValue.MAX_BYTES) {
+            ByteString _ = bounded(RowValue.merge(row, patch));
+        }
     }
 
     /** Whether the row or patch has a value other than NULL for a column that is dropped. */

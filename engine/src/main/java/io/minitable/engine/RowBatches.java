@@ -1,11 +1,15 @@
 package io.minitable.engine;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.minitable.protocol.RowBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between batches and the Java values of {@link ResultCursor#next}, without an engine. */
@@ -17,17 +21,64 @@ public final class RowBatches {
         return rows(batch, false);
     }
 
+    /** As {@link #rows} or, with lists, {@link #values}, but each row is decoded when it is taken. */
+    public static Iterator<@Nullable Object[]> iterator(RowBatch batch, boolean hasLists) {
+        return new RowIterator(
+                new BatchReader(batch, CellType.of(batch.getTypesList()), hasLists), batch.getRowCount());
+    }
+
+    /** It lets go of the batch with the last row. */
+    private static final class RowIterator implements Iterator<@Nullable Object[]> {
+        private @Nullable BatchReader reader;
+        private int rowsLeft;
+
+        RowIterator(BatchReader reader, int rowCount) {
+            this.reader = reader;
+            this.rowsLeft = rowCount;
+        }
+
+        @Override
+        public boolean hasNext() {
+            return rowsLeft > 0;
+        }
+
+        @Override
+        public @Nullable Object[] next() {
+            @Nullable Object[] row = Objects.requireNonNull(reader).next();
+            reader = --rowsLeft > 0 ? reader : null;
+            return row;
+        }
+    }
+
+    /** A batch without lists, as one or more that have at most so many bytes, or one row. */
+    public static List<RowBatch> cut(RowBatch batch, int pieceBytes) {
+        ByteString cells = batch.getCells();
+        if (cells.size() <= pieceBytes) {
+            return List.of(batch);
+        }
+        int[] offsets = Arrays.copyOf(new BatchReader(batch).offsetsByKey(0, 1)[0], batch.getRowCount() + 1);
+        offsets[batch.getRowCount()] = cells.size();
+        List<RowBatch> pieces = new ArrayList<>();
+        for (int first = 0, end = 1; first < batch.getRowCount(); end++) {
+            if (end == batch.getRowCount() || offsets[end + 1] - offsets[first] > pieceBytes) {
+                pieces.add(batch.toBuilder()
+                        .setRowCount(end - first)
+                        .setCells(cells.substring(offsets[first], offsets[end]))
+                        .build());
+                first = end;
+            }
+        }
+        return pieces;
+    }
+
     /** The rows of a batch from {@link ResultCursor#nextValues}. */
     public static List<@Nullable Object[]> values(RowBatch batch) {
         return rows(batch, true);
     }
 
     private static List<@Nullable Object[]> rows(RowBatch batch, boolean hasLists) {
-        var reader = new BatchReader(batch, CellType.of(batch.getTypesList()), hasLists);
         List<@Nullable Object[]> rows = new ArrayList<>(batch.getRowCount());
-        while (rows.size() < batch.getRowCount()) {
-            rows.add(reader.next());
-        }
+        iterator(batch, hasLists).forEachRemaining(rows::add);
         return rows;
     }
 

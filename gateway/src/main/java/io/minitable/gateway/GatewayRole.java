@@ -12,7 +12,6 @@ import io.minitable.gateway.session.SessionRegistry;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.GatewayMeters;
 import io.minitable.gateway.statement.KeyLocks;
-import io.minitable.gateway.statement.MemoryBudget;
 import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SlowStatements;
@@ -49,17 +48,19 @@ public final class GatewayRole implements Role {
         OpenSessions open = new OpenSessions(environment, gateways);
         RecentHistograms.serve(environment);
         Controllers controllers = new Controllers(environment, cluster);
+        ClusterQueryRunner queries = new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill"));
         Services services = new Services(
                 cluster,
                 controllers,
                 client,
-                new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill")),
+                queries,
+                queries.maxRowBytes(),
                 new Backups(environment, cluster, controllers.commands(), client, gateways),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
                         settings.bytes("gateway.write_spool_disk", 16L << 30),
                         environment.meters()),
-                new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, environment.meters()),
+                environment.memory(),
                 new KeyLocks(),
                 open,
                 new SlowStatements(environment, open, gateways),
@@ -67,7 +68,7 @@ public final class GatewayRole implements Role {
                 security.adminPassword() != null);
         sessions = new SessionRegistry(
                 services, new Login(services, security), settings.count("gateway.max_sessions", 1000));
-        server = new SqlServer(address, security.tls(), sessions, environment.meters());
+        server = new SqlServer(address, security.tls(), sessions, environment.memory());
         environment.loop().every(TICK, sessions::enforceTimeLimits);
     }
 

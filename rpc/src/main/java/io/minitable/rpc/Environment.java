@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.rpc.memory.MemoryAccount;
 import java.util.random.RandomGenerator;
 
 /** All that a role may take from outside. A process gives it real threads and sockets, the simulator virtual ones. */
@@ -34,6 +35,9 @@ public interface Environment {
     MeterRegistry meters();
 
     Settings settings();
+
+    /** The same for all the node's roles and loops. */
+    MemoryAccount memory();
 
     /** This machine's date, which may be wrong by any amount and may jump. Use the {@link ClusterClock} instead. */
     long wallClockMicros();

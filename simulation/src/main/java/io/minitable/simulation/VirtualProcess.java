@@ -11,6 +11,7 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.detour.Detours;
+import io.minitable.rpc.memory.MemoryAccount;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a node, from its start to its crash. All its loops and workers share the world's thread. */
 public final class VirtualProcess extends AbstractEnvironment implements Loop {
+    /** Not the real one, which would make a seed's run depend on the machine. */
+    private static final long HEAP_BYTES = 512 << 20;
+
     /** The true date when every world begins. */
     public static final long EPOCH_MICROS = Micros.of(Instant.parse("2027-01-01T00:00:00Z"));
 
@@ -37,6 +41,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     private long wallClockErrorMicros;
     private long maxWorkNanos = Duration.ofMillis(1).toNanos();
     private @Nullable LongConsumer taskTimer;
+    private final MemoryAccount memory = new MemoryAccount(HEAP_BYTES);
     private boolean running;
     private boolean onWorker;
     private boolean paused;
@@ -197,6 +202,11 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     @Override
     public Loop loop() {
         return this;
+    }
+
+    @Override
+    public MemoryAccount memory() {
+        return memory;
     }
 
     @Override

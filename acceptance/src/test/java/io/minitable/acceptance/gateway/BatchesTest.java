@@ -26,7 +26,7 @@ import org.postgresql.PGStatement;
 
 /** Single-row statements that are sent together must behave as if each had waited for the one before. */
 class BatchesTest {
-    private static final String PADDING = "/*" + " ".repeat(100_000) + "*/";
+    private static final String PADDING = "/*" + " ".repeat(200_000) + "*/";
 
     @AutoClose
     private Sql sql;
@@ -110,7 +110,8 @@ class BatchesTest {
         String pipeline = "SELECT pg_sleep(0.2); DELETE FROM b_unanswered " + PADDING
                 + " WHERE id = 1; DELETE FROM b_unanswered WHERE id = 2";
         try {
-            Sql.fails("53200", this::prepareLongStatements);
+            Sql.fails("53200", () -> prepareMany("SELECT " + PADDING + " 1"));
+            Sql.fails("53200", () -> prepareMany("SELECT /*" + " ".repeat(10_000) + "*/ 1"));
 
             // The deletes are sent together only if both arrive during the sleep. Otherwise the second is skipped.
             await().atMost(TestCluster.PATIENCE).until(() -> {
@@ -126,10 +127,10 @@ class BatchesTest {
     }
 
     /** More than a gateway has room for. They stay open, or the driver would free them. */
-    private List<PreparedStatement> prepareLongStatements() throws SQLException {
+    private List<PreparedStatement> prepareMany(String query) throws SQLException {
         List<PreparedStatement> statements = new ArrayList<>();
         while (statements.size() < 1_000) {
-            PreparedStatement statement = sql.connection().prepareStatement("SELECT " + PADDING + " 1");
+            PreparedStatement statement = sql.connection().prepareStatement(query);
             statements.add(statement);
             statement.unwrap(PGStatement.class).setPrepareThreshold(1);
             statement.execute();

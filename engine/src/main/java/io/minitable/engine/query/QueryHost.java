@@ -10,6 +10,9 @@ import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.QueryPage;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.methods.QueryMethods;
 import java.time.Duration;
 import java.util.Map;
@@ -26,7 +29,11 @@ public final class QueryHost<S extends QuerySession> {
 
     private static final int SLOW_HEAVY = 32;
 
+    /** A first page up to this size is never refused for want of memory. */
+    private static final int SMALL_PAGE_BYTES = 64 << 10;
+
     private final Loop loop;
+    private final MemoryAccount memory;
     private final Supplier<S> sessions;
     private final QuerySlots light;
     /** Apart, so that light queries never wait behind scans.  */
@@ -50,6 +57,7 @@ public final class QueryHost<S extends QuerySession> {
     public QueryHost(
             Environment environment, String role, QueryMethods.Paging paging, int threads, Supplier<S> sessions) {
         this.loop = environment.loop();
+        this.memory = environment.memory();
         this.sessions = sessions;
         this.light = new QuerySlots(environment, role + "-query", threads, SLOW_LIGHT);
         this.heavy = new QuerySlots(environment, role + "-scan", threads, SLOW_HEAVY);
@@ -137,6 +145,10 @@ public final class QueryHost<S extends QuerySession> {
         private final Duration pageLimit;
         private final CompletableFuture<PageSource<S>> source;
         private final HostedQuery<S> hosted = new HostedQuery<>(sessions);
+
+        /** The latest page, which is kept for a repeated request. */
+        private final Claim kept = memory.claim(Use.REPLIES);
+
         private int latestNumber = -1;
         private CompletableFuture<QueryPage> latest = new CompletableFuture<>();
         private Loop.@Nullable Timer timer;
@@ -157,6 +169,7 @@ public final class QueryHost<S extends QuerySession> {
                 return lost();
             }
             latestNumber = number;
+            kept.close();
             setIdle(false);
             stopAfter(pageLimit, "canceling statement due to statement timeout");
             long startNanos = loop.nanoTime();
@@ -174,13 +187,23 @@ public final class QueryHost<S extends QuerySession> {
         }
 
         private void afterPage(@Nullable QueryPage page) {
+            // A result that has begun is let finish, or in a crowd none might.
+            boolean hasRoom = page == null
+                    || latestNumber > 0
+                    || page.getSerializedSize() <= SMALL_PAGE_BYTES
+                    || kept.tryResize(page.getSerializedSize());
             if (page == null || !page.getMore()) {
                 forget();
+                if (!hasRoom) {
+                    throw overloaded("results");
+                }
                 return;
             }
+            kept.resize(page.getSerializedSize());
             setIdle(true);
-            if (hosted.isStopped() || cursors > maxCursors) {
-                MinitableException reason = cursors > maxCursors ? overloaded("results") : null;
+            boolean isCrowded = cursors > maxCursors || !hasRoom;
+            if (hosted.isStopped() || isCrowded) {
+                MinitableException reason = isCrowded ? overloaded("results") : null;
                 release();
                 if (reason != null) {
                     throw reason;
@@ -217,6 +240,7 @@ public final class QueryHost<S extends QuerySession> {
         }
 
         private void forget() {
+            kept.close();
             cancelTimer();
             queries.remove(id, this);
         }

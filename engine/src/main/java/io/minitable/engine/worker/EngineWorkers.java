@@ -62,6 +62,11 @@ public final class EngineWorkers implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> WorkerProcess.start(own, options, background), background));
     }
 
+    /** A folder for scratch files, which may not exist yet. */
+    public Path folder() {
+        return folder;
+    }
+
     /** For a session, a scan or a folder. */
     long nextNumber() {
         return lastNumber.incrementAndGet();

@@ -62,7 +62,7 @@ public final class WorkerMain {
         this.node = node;
         this.engine = open(folder, memoryBytes, queryThreads, setups);
         this.scans = new RowScans(engine);
-        this.maxPageBytes = maxPageBytes(memoryBytes);
+        this.maxPageBytes = WorkerOptions.maxPageBytes(memoryBytes);
         // In an engine with threads of its own, a short call costs five times as much, in waking and waiting for them.
         this.vectors = Suppliers.memoize(
                 () -> new VectorScans(open(folder.resolve("vectors"), memoryBytes, 1, setups), maxPageBytes));
@@ -116,11 +116,6 @@ public final class WorkerMain {
         } finally {
             Runtime.getRuntime().halt(1);
         }
-    }
-
-    /** Pages are held on the node's heap, so one row must not be able to fill that. */
-    static int maxPageBytes(long memoryBytes) {
-        return Math.clamp(memoryBytes / 16, 16 << 20, 256 << 20);
     }
 
     /** A thread for each busy session, which the node bounds. Their stacks are not taken from the queries' memory. */

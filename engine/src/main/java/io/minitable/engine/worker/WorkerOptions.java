@@ -17,4 +17,9 @@ public record WorkerOptions(
         int threads,
         Duration idleLimit,
         boolean staysWarm,
-        List<Class<? extends EngineSetup>> setups) {}
+        List<Class<? extends EngineSetup>> setups) {
+    /** Pages are held on the node's heap, so one row must not be able to fill that. */
+    public static int maxPageBytes(long memoryBytes) {
+        return Math.clamp(memoryBytes / 16, 16 << 20, 256 << 20);
+    }
+}

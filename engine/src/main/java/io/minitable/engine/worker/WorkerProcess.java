@@ -77,7 +77,7 @@ final class WorkerProcess {
             Thread.ofPlatform()
                     .name("minitable-engine-worker")
                     .daemon()
-                    .start(() -> worker.listen(folder, 2 * WorkerMain.maxPageBytes(options.memoryBytes())));
+                    .start(() -> worker.listen(folder, 2 * WorkerOptions.maxPageBytes(options.memoryBytes())));
             return worker;
         } catch (IOException e) {
             throw MinitableException.ofDisk("could not start a query engine", e);

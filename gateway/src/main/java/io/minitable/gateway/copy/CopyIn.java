@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Write;
 import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
 import io.minitable.core.MinitableException;
+import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
@@ -52,6 +54,10 @@ public final class CopyIn {
     private final List<Integer> positions;
     private final List<PgType> types;
     private final RowDefaults defaults;
+    private final LineMemory lines;
+
+    /** How much a row can grow by the padding of its {@code char} columns. */
+    private final long paddingBytes;
 
     private CopyIn(Statement.Copy copy, StatementContext context) {
         context.session().requireMayChange(Privilege.WRITER, "COPY FROM");
@@ -72,6 +78,14 @@ public final class CopyIn {
         this.types = positions.stream()
                 .map(position -> PgType.of(columns.get(position).type()))
                 .toList();
+        this.lines = new LineMemory(context.services().memory(), context.cancellation());
+        this.paddingBytes = Math.min(
+                RowValue.MAX_BYTES,
+                columns.stream()
+                        .map(Column::type)
+                        .filter(type -> type.kind() == ColumnType.Kind.CHAR)
+                        .mapToLong(ColumnType::precision)
+                        .sum());
         this.defaults = new RowDefaults(
                 context,
                 columns,
@@ -105,12 +119,21 @@ public final class CopyIn {
 
     private void readAll(RowReader reader, Formats formats, NewRows rows) {
         Clock clock = context.session().clock();
-        InParallel<Line, Encoded> converter =
-                new InParallel<>(line -> encode(line, formats, clock, rows), row -> add(row, rows));
-        for (Line line = read(reader, converter, true); line != null; line = read(reader, converter, false)) {
-            converter.add(line, InParallel.sizeBytes(line.fields().toArray()) + InParallel.sizeBytes(line.row()));
+        try (lines;
+                InParallel<Line, Encoded> converter = new InParallel<>(
+                        context.services().memory(),
+                        line -> encode(line, formats, clock, rows),
+                        row -> add(row, rows))) {
+            for (Line line = read(reader, converter, true); line != null; line = read(reader, converter, false)) {
+                lines.endLine();
+                converter.add(
+                        line,
+                        InParallel.sizeBytes(line.fields().toArray())
+                                + InParallel.sizeBytes(line.row())
+                                + paddingBytes);
+            }
+            converter.finish();
         }
-        converter.finish();
     }
 
     private @Nullable Line read(RowReader reader, InParallel<Line, Encoded> earlier, boolean isFirst) {
@@ -137,7 +160,9 @@ public final class CopyIn {
                 Object value = line.defaulted().get(field)
                         ? row[position]
                         : formats.decode(field, types.get(field), line.fields().get(field), clock);
-                row[position] = table.schema().columns().get(position).coerce(value);
+                // Checked here to name the field. A padded value is not kept, since a row may have very many.
+                var _ = table.schema().columns().get(position).coerce(value);
+                row[position] = value;
             }
             field = NO_FIELD;
             return new Encoded(line.number(), rows.encode(Arrays.asList(row)));
@@ -185,7 +210,10 @@ public final class CopyIn {
         context.cancellation().check();
         Frame frame = context.session().connection().next();
         return switch (frame.type()) {
-            case Frame.COPY_DATA -> frame.body();
+            case Frame.COPY_DATA -> {
+                lines.add(frame.body().length);
+                yield frame.body();
+            }
             case Frame.COPY_DONE -> null;
             case Frame.FLUSH, Frame.SYNC -> new byte[0];
             case Frame.COPY_FAIL ->

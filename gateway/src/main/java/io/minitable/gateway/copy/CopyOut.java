@@ -2,12 +2,11 @@ package io.minitable.gateway.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Queries;
 import io.minitable.gateway.statement.Result;
+import io.minitable.gateway.statement.RowSender;
 import io.minitable.gateway.statement.Rows;
-import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.wire.Formats;
 import io.minitable.gateway.wire.Output;
@@ -22,6 +21,9 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** COPY TO STDOUT. A table is read as a query would read it, so the session's sample applies. */
@@ -30,21 +32,23 @@ public final class CopyOut {
 
     private final CopyOptions options;
     private final List<Table.Field> columns;
+    private final StatementContext context;
     private final Output output;
     private final ZoneId zone;
 
-    private CopyOut(CopyOptions options, List<Table.Field> columns, SessionState session) {
+    private CopyOut(CopyOptions options, List<Table.Field> columns, StatementContext context) {
+        this.context = context;
         this.options = options;
         this.columns = columns;
-        this.output = session.connection().output();
-        this.zone = session.settings().zone();
+        this.output = context.session().connection().output();
+        this.zone = context.session().settings().zone();
     }
 
     public static Plan plan(Statement.Copy copy, Parameters parameters, StatementContext context) {
         CopyOptions options = CopyOptions.of(copy.options());
         Plan query = Queries.plan(copy.query() == null ? wholeTable(copy) : copy.query(), parameters, context);
         return new Plan(query.parameterTypes(), null, () -> {
-            CopyOut out = new CopyOut(options, requireNonNull(query.columns()), context.session());
+            CopyOut out = new CopyOut(options, requireNonNull(query.columns()), context);
             try (Rows rows = query.action().get().rows()) {
                 context.markUnrepeatable();
                 return Result.done("COPY "
@@ -66,10 +70,11 @@ public final class CopyOut {
         output.copyStart(false, true, columns.size());
         // Drivers that read a row at a time expect the header in the first row's message.
         byte[] header = HexFormat.of().parseHex(BinaryReader.HEADER);
-        long count = 0;
-        for (@Nullable Object[] row = rows.next(); row != null; row = rows.next()) {
-            output.binaryCopyRow(count++ == 0 ? header : new byte[0], Formats.BINARY.encode(columns, row, zone));
-        }
+        AtomicBoolean hasHeader = new AtomicBoolean();
+        long count = send(
+                rows,
+                row -> Formats.BINARY.encode(columns, row, zone),
+                values -> output.binaryCopyRow(hasHeader.getAndSet(true) ? new byte[0] : header, values));
         output.copyData(count == 0 ? HexFormat.of().parseHex(BinaryReader.HEADER + "ffff") : BINARY_TRAILER);
         output.signal(Output.Signal.COPY_DONE);
         return count;
@@ -94,14 +99,20 @@ public final class CopyOut {
         if (options.header() != CopyOptions.Header.ABSENT) {
             output.copyData(writer.header(names));
         }
-        InParallel<@Nullable Object[], byte[]> lines =
-                new InParallel<>(row -> writer.row(texts(row)), output::copyData);
-        long count = 0;
-        for (@Nullable Object[] row = rows.next(); row != null; row = rows.next(), count++) {
-            lines.add(row, InParallel.sizeBytes(row));
-        }
-        lines.finish();
+        long count = send(rows, row -> writer.row(texts(row)), output::copyData);
         output.signal(Output.Signal.COPY_DONE);
         return count;
+    }
+
+    private <R> long send(Rows rows, Function<@Nullable Object[], R> encoder, Consumer<R> writer) {
+        try (RowSender<R> sender =
+                new RowSender<>(context.services(), output, context.cancellation(), encoder, writer)) {
+            long count = 0;
+            for (@Nullable Object[] row = rows.next(); row != null; row = rows.next(), count++) {
+                sender.add(row);
+            }
+            sender.finish();
+            return count;
+        }
     }
 }

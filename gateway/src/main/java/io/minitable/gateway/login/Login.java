@@ -13,6 +13,7 @@ import io.minitable.gateway.wire.Connection;
 import io.minitable.gateway.wire.Output;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.execute.SeenWatermark;
 import io.minitable.sql.fetch.Cancellation;
 import java.security.SecureRandom;
@@ -26,9 +27,11 @@ public final class Login {
     private final Controllers controllers;
     private final OpenSessions sessions;
     private final Security security;
+    private final MemoryAccount memory;
     private final SecureRandom random = new SecureRandom();
 
     public Login(Services services, Security security) {
+        this.memory = services.memory();
         this.cluster = services.cluster();
         this.controllers = services.controllers();
         this.sessions = services.sessions();
@@ -56,7 +59,7 @@ public final class Login {
                 () -> role(user, roleId),
                 database,
                 settings,
-                new Transaction(settings),
+                new Transaction(settings, memory),
                 new SeenWatermark(),
                 connection);
     }

@@ -19,6 +19,7 @@ final class Activity implements OpenSessions.Work {
     private final Runnable waker;
     private long deadlineNanos;
     private boolean hasDeadline;
+    private long aheadNanos;
     private volatile StatementText statement = StatementText.NONE;
     private volatile @Nullable MinitableException termination;
 
@@ -37,12 +38,29 @@ final class Activity implements OpenSessions.Work {
         }
     }
 
+    /** As {@link #run}, for a wait whose time is taken from the limit of the work that follows. */
+    void runAhead(Cancellation cancellation, Duration timeout, Runnable wait) {
+        long startNanos = System.nanoTime();
+        boolean _ = run(cancellation, timeout, () -> {
+            wait.run();
+            return true;
+        });
+        synchronized (this) {
+            aheadNanos = running.isEmpty() ? System.nanoTime() - startNanos : 0;
+        }
+    }
+
+    synchronized void forgetTimeAhead() {
+        aheadNanos = 0;
+    }
+
     /** With {@link #leave}, the two halves of {@link #run}, for work that does not wait on a thread. */
     synchronized void enter(Cancellation cancellation, Duration timeout) {
         requireAlive();
         if (running.isEmpty()) {
             hasDeadline = !timeout.isZero();
-            deadlineNanos = System.nanoTime() + timeout.toNanos();
+            deadlineNanos = System.nanoTime() + timeout.toNanos() - aheadNanos;
+            aheadNanos = 0;
         }
         running.push(cancellation);
     }

@@ -1,8 +1,10 @@
 package io.minitable.gateway.session;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.PooledSettings;
-import io.minitable.gateway.statement.InParallel;
+import io.minitable.gateway.statement.RowSender;
+import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementText;
 import io.minitable.gateway.wire.Formats;
@@ -25,9 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the messages of the simple and the extended query protocols. */
 final class Conversation {
-    private static final int VALUE_OVERHEAD_BYTES = 32;
+    /** An unnamed statement stays until the next, which in an idle session is long. So the tree of a longer one may go. */
+    private static final int MAX_KEPT_UNNAMED_CHARACTERS = 16 << 10;
 
+    private final Services services;
     private final SessionState session;
+    private final StatementMemory memory;
     private final Output output;
     private final Portals portals;
     private final PreparedStatements prepared;
@@ -36,13 +41,17 @@ final class Conversation {
     private final WriteSeries series;
 
     Conversation(
+            Services services,
             SessionState session,
+            StatementMemory memory,
             Portals portals,
             PreparedStatements prepared,
             KeptPlans plans,
             Dispatcher dispatcher,
             WriteSeries series) {
+        this.services = services;
         this.session = session;
+        this.memory = memory;
         this.output = session.connection().output();
         this.portals = portals;
         this.prepared = prepared;
@@ -52,8 +61,17 @@ final class Conversation {
     }
 
     void answer(Frame frame) {
+        try {
+            memory.ensure(StatementMemory.toAnswer(frame));
+        } catch (MinitableException refusal) {
+            if (frame.type() == Frame.PARSE) {
+                // It may have been meant to replace the unnamed statement, which no Bind may then find.
+                prepared.remove("");
+            }
+            throw refusal;
+        }
         if (frame.type() == Frame.PARSE || frame.type() == Frame.BIND) {
-            var pipeline = new Pipeline(frame, session.connection(), this, prepared, portals);
+            var pipeline = new Pipeline(frame, session.connection(), memory, this, prepared, portals);
             if (pipeline.isBatch() && series.run(pipeline::next) > 0) {
                 return;
             }
@@ -63,7 +81,7 @@ final class Conversation {
             case Message.Parse parse -> parse(parse);
             case Message.Bind bind -> bind(bind);
             case Message.Describe describe -> describe(describe);
-            case Message.Execute execute -> execute(portals.get(execute.portal()), execute.maxRows(), false);
+            case Message.Execute execute -> execute(portals.get(execute.portal()), execute.maxRows());
             case Message.Close close -> close(close);
             case Message.Flush _ -> output.flush();
         }
@@ -119,13 +137,17 @@ final class Conversation {
         }
         List<PgType> declared =
                 parse.parameterOids().stream().map(Conversation::parameterType).toList();
-        return statements.isEmpty()
-                ? new Prepared(null, declared, null, "", 0, session.clock())
-                : dispatcher.prepare(
-                        statements.getFirst(),
-                        declared,
-                        StatementText.shown(parse.sql(), statements),
-                        parse.sql().length());
+        if (statements.isEmpty()) {
+            return new Prepared(null, declared, null, "", 0, session.clock());
+        }
+        Prepared statement = dispatcher.prepare(
+                statements.getFirst(),
+                declared,
+                StatementText.shown(parse.sql(), statements),
+                parse.sql().length());
+        return parse.name().isEmpty() && statement.textLength() > MAX_KEPT_UNNAMED_CHARACTERS
+                ? statement.keepingOnly(parse.sql())
+                : statement;
     }
 
     private static PgType parameterType(int oid) {
@@ -137,12 +159,10 @@ final class Conversation {
     }
 
     private void bind(Message.Bind bind) {
-        long sizeBytes = 0;
-        for (byte[] bytes : bind.parameters()) {
-            sizeBytes += VALUE_OVERHEAD_BYTES + (bytes == null ? 0 : bytes.length);
-        }
         Prepared statement = prepared.get(bind.statement());
-        portals.add(bind.portal(), portalOf(bind, statement), false, sizeBytes);
+        Portal portal = portalOf(bind, statement);
+        long treeBytes = bind.portal().isEmpty() ? 0 : PreparedStatements.BYTES_PER_CHARACTER * statement.textLength();
+        portals.add(bind.portal(), portal, false, treeBytes + portal.parameterBytes());
         if (!bind.statement().isEmpty() && !bind.parameters().isEmpty()) {
             var _ = plans.keep(statement);
         }
@@ -166,7 +186,7 @@ final class Conversation {
             values.add(bind.parameterFormats()
                     .decode(i, types.get(i), bind.parameters().get(i), clock));
         }
-        return new Portal(statement.statement(), statement.with(values), bind.resultFormats(), statement);
+        return new Portal(null, statement.with(values), bind.resultFormats(), statement);
     }
 
     private void describe(Message.Describe describe) {
@@ -197,6 +217,14 @@ final class Conversation {
         output.signal(Output.Signal.CLOSE_COMPLETE);
     }
 
+    private void execute(Portal portal, int maxRows) {
+        Prepared statement = portal.prepared();
+        if (statement != null && !portal.hasStarted()) {
+            memory.ensure(StatementMemory.toRun(statement, portal.parameterBytes()));
+        }
+        execute(portal, maxRows, false);
+    }
+
     private void execute(Portal portal, int maxRows, boolean describeFirst) {
         if (portal.statement() == null) {
             output.signal(Output.Signal.EMPTY_QUERY);
@@ -213,18 +241,23 @@ final class Conversation {
 
     private void sendRows(Portal portal, List<Table.Field> columns, long maxRows) {
         ZoneId zone = session.settings().zone();
-        InParallel<@Nullable Object[], byte[][]> rows =
-                new InParallel<>(row -> portal.formats().encode(columns, row, zone), output::dataRow);
-        for (long sent = 0; sent < maxRows; sent++) {
-            @Nullable Object[] row = portal.next();
-            if (row == null) {
-                rows.finish();
-                output.commandComplete(portal.tag(sent));
-                return;
+        try (RowSender<byte[][]> rows = new RowSender<>(
+                services,
+                output,
+                portal.cancellation(),
+                row -> portal.formats().encode(columns, row, zone),
+                output::dataRow)) {
+            for (long sent = 0; sent < maxRows; sent++) {
+                @Nullable Object[] row = portal.next();
+                if (row == null) {
+                    rows.finish();
+                    output.commandComplete(portal.tag(sent));
+                    return;
+                }
+                rows.add(row);
             }
-            rows.add(row, InParallel.sizeBytes(row));
+            rows.finish();
         }
-        rows.finish();
         output.signal(Output.Signal.PORTAL_SUSPENDED);
     }
 }

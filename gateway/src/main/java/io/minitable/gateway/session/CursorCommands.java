@@ -24,10 +24,12 @@ final class CursorCommands {
     private static final int MIN_SIZE = 4096;
 
     private final Dispatcher dispatcher;
+
     private final Portals portals;
     private final PreparedStatements prepared;
 
     CursorCommands(Dispatcher dispatcher, Portals portals, PreparedStatements prepared) {
+
         this.dispatcher = dispatcher;
         this.portals = portals;
         this.prepared = prepared;
@@ -61,7 +63,8 @@ final class CursorCommands {
             Portal cursor =
                     new Portal(declare.query(), parameters, declare.binary() ? Formats.BINARY : Formats.TEXT, null);
             cursor.markDeclared();
-            long sizeBytes = Math.max(MIN_SIZE, PreparedStatements.BYTES_PER_CHARACTER * declare.textLength());
+            long sizeBytes = Math.max(MIN_SIZE, PreparedStatements.BYTES_PER_CHARACTER * declare.textLength())
+                    + cursor.parameterBytes();
             portals.add(declare.name(), cursor, declare.hold(), sizeBytes);
             dispatcher.run(cursor, () -> {});
             return Result.done("DECLARE CURSOR");
@@ -123,7 +126,7 @@ final class CursorCommands {
     }
 
     private Plan execute(Statement.Execute execute, Parameters parameters, StatementContext context) {
-        Prepared target = prepared.get(execute.name());
+        Prepared target = prepared.toRun(execute.name());
         Statement statement = target.statement();
         if (statement == null
                 || statement instanceof Statement.Execute

@@ -11,6 +11,8 @@ import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.write.LoneStatement;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Namespace;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptPlans {
     private static final int MAX_PLANS = 64;
-    private static final int MAX_TEXT_LENGTH = 16 << 10;
+    static final int MAX_TEXT_LENGTH = 16 << 10;
 
     /** Has neither if the statement is of another kind. */
     record Kept(Optional<LoneStatement> write, Optional<KeyRead> read) {
@@ -46,12 +48,15 @@ final class KeptPlans {
     private final Services services;
     private final SessionState session;
     private final IdentityHashMap<Prepared, Kept> plans = new IdentityHashMap<>();
+    private final Claim claim;
+    private long claimedBytes;
     private long catalogVersion;
     private SessionSettings.@Nullable Snapshot settings;
 
     KeptPlans(Services services, SessionState session) {
         this.services = services;
         this.session = session;
+        this.claim = services.memory().claim(Use.SPARE);
     }
 
     /** What is kept already. It binds nothing. */
@@ -69,23 +74,39 @@ final class KeptPlans {
         }
         Catalog catalog = services.cluster().catalog();
         dropIfStale(catalog);
-        if (plans.size() == MAX_PLANS && !plans.containsKey(statement)) {
-            plans.clear();
+        if (statement.textLength() > MAX_TEXT_LENGTH) {
+            return Kept.NOTHING;
+        }
+        if (!plans.containsKey(statement)) {
+            long bytes = 2 * statement.sizeBytes();
+            if (plans.size() == MAX_PLANS || !claim.tryResize(claimedBytes + bytes)) {
+                clear();
+            }
+            if (!claim.tryResize(claimedBytes + bytes)) {
+                return Kept.NOTHING;
+            }
+            claimedBytes += bytes;
         }
         return plans.computeIfAbsent(statement, _ -> bind(statement, catalog));
+    }
+
+    void clear() {
+        plans.clear();
+        claimedBytes = 0;
+        claim.close();
     }
 
     private void dropIfStale(Catalog catalog) {
         if (catalog.version() != catalogVersion
                 || !session.settings().snapshot().equals(settings)) {
-            plans.clear();
+            clear();
             catalogVersion = catalog.version();
             settings = session.settings().snapshot();
         }
     }
 
     private Kept bind(Prepared prepared, Catalog catalog) {
-        if (prepared.textLength() > MAX_TEXT_LENGTH || !PlainSyntax.isPlain(prepared.statement())) {
+        if (!PlainSyntax.isPlain(prepared.statement())) {
             return Kept.NOTHING;
         }
         Namespace namespace = new Timeless(new SessionNamespace(services, session, catalog, new Cancellation()));

@@ -20,6 +20,7 @@ final class Pipeline {
     static final Message DESCRIBE_PORTAL = new Message.Describe(Message.Target.PORTAL, "");
 
     private final Connection connection;
+    private final StatementMemory memory;
     private final Conversation conversation;
     private final PreparedStatements prepared;
     private final Portals portals;
@@ -35,10 +36,12 @@ final class Pipeline {
     Pipeline(
             Frame first,
             Connection connection,
+            StatementMemory memory,
             Conversation conversation,
             PreparedStatements prepared,
             Portals portals) {
         this.first = first;
+        this.memory = memory;
         this.connection = connection;
         this.conversation = conversation;
         this.prepared = prepared;
@@ -55,7 +58,7 @@ final class Pipeline {
                 > 1;
     }
 
-    /** The next statement, or null if the frames are anything else or have not arrived. */
+    /** The next statement, or null if the frames are anything else have not arrived or find no memory. */
     WriteSeries.@Nullable Candidate next() {
         Message message = read();
         Prepared parsed = null;
@@ -69,6 +72,9 @@ final class Pipeline {
         Prepared statement = bind.statement().isEmpty() && unnamed != null ? unnamed : prepared.get(bind.statement());
         message = read();
         boolean described = DESCRIBE_PORTAL.equals(message);
+        if (statement.textLength() > KeptPlans.MAX_TEXT_LENGTH && !memory.tryAdd(StatementMemory.toRun(statement, 0))) {
+            return null;
+        }
         if (!(statement.statement() instanceof Statement.Write)
                 || !((described ? read() : message) instanceof Message.Execute execute)
                 || !execute.portal().isEmpty()) {
@@ -107,6 +113,8 @@ final class Pipeline {
         }
         Frame frame = framesRead == 0 ? first : waiting.get(framesRead - 1);
         framesRead++;
-        return frame.type() == Frame.SYNC ? null : MessageParser.parse(frame);
+        return frame.type() == Frame.SYNC || (framesRead > 1 && !memory.tryAdd(StatementMemory.toAnswer(frame)))
+                ? null
+                : MessageParser.parse(frame);
     }
 }

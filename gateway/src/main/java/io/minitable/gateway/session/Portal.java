@@ -2,6 +2,7 @@ package io.minitable.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.wire.Formats;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement with its parameters, and what is left of its rows once it has started. A cursor is one too. */
 final class Portal implements AutoCloseable {
     private final Cancellation cancellation = new Cancellation();
-    private final @Nullable Statement statement;
+    private @Nullable Statement statement;
     private final Parameters parameters;
     private final Formats formats;
     private final @Nullable Prepared prepared;
@@ -25,7 +26,7 @@ final class Portal implements AutoCloseable {
     private boolean closed;
     private boolean isDeclared;
 
-    /** With {@code prepared}, the columns are known already and must stay as they are. */
+    /** With {@code prepared}, the columns are known already and must stay as they are, and the statement is taken from it when it is needed. */
     Portal(@Nullable Statement statement, Parameters parameters, Formats formats, @Nullable Prepared prepared) {
         this.statement = statement;
         this.parameters = parameters;
@@ -36,6 +37,9 @@ final class Portal implements AutoCloseable {
 
     @Nullable
     Statement statement() {
+        if (statement == null && prepared != null) {
+            statement = prepared.statement();
+        }
         return statement;
     }
 
@@ -51,6 +55,10 @@ final class Portal implements AutoCloseable {
 
     List<@Nullable Object> values() {
         return requireNonNull(parameters.values());
+    }
+
+    long parameterBytes() {
+        return parameters.values() == null ? 0 : InParallel.sizeBytes(values().toArray());
     }
 
     Formats formats() {

@@ -1,8 +1,10 @@
 package io.minitable.gateway.session;
 
 import io.minitable.core.SqlState;
-import io.minitable.gateway.statement.MemoryBudget;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -10,7 +12,6 @@ import java.util.function.Predicate;
 /** A session's open portals and cursors, by name. They end with their transaction, unless declared WITH HOLD. */
 final class Portals {
     private static final int MAX_PORTALS = 256;
-    private static final int UNNAMED_FREE_BYTES = 256 << 10;
 
     private enum Life {
         TRANSACTION,
@@ -21,20 +22,17 @@ final class Portals {
     private record Entry(Portal portal, Life life, long countedBytes, long number) {}
 
     private final Map<String, Entry> byName = new HashMap<>();
-    private final MemoryBudget memory;
+    private final MemoryAccount memory;
+    private final KeptBytes kept;
     private long opened;
 
-    Portals(MemoryBudget memory) {
+    Portals(MemoryAccount memory) {
         this.memory = memory;
-    }
-
-    /** What a portal or a prepared statement of this size counts for. */
-    static long countedBytes(String name, long sizeBytes) {
-        return name.isEmpty() && sizeBytes <= UNNAMED_FREE_BYTES ? 0 : name.length() + sizeBytes;
+        this.kept = new KeptBytes(memory, "portals");
     }
 
     /** The empty name is the unnamed portal, which each Bind replaces. */
-    void add(String name, Portal portal, boolean hold, long parameterBytes) {
+    void add(String name, Portal portal, boolean hold, long countedBytes) {
         if (name.isEmpty()) {
             close(name);
         } else if (byName.containsKey(name)) {
@@ -42,9 +40,12 @@ final class Portals {
         } else if (byName.size() >= MAX_PORTALS) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "a session can hold at most " + MAX_PORTALS + " cursors", "CLOSE some.");
+        } else if (memory.usedBytes(Use.SMALL) > memory.limitBytes(Use.SMALL)) {
+            // Each may hold a few pieces of its result that are too small to be refused.
+            throw SqlState.OUT_OF_MEMORY.error(
+                    "the gateway has no memory left for cursors", "CLOSE some, in any session.");
         }
-        long countedBytes = countedBytes(name, parameterBytes);
-        memory.reserve(countedBytes, "portals");
+        kept.add(name, countedBytes);
         byName.put(name, new Entry(portal, hold ? Life.HELD_IF_COMMITTED : Life.TRANSACTION, countedBytes, ++opened));
     }
 
@@ -59,7 +60,7 @@ final class Portals {
     void close(String name) {
         Entry entry = byName.remove(name);
         if (entry != null) {
-            memory.release(entry.countedBytes());
+            kept.remove(name, entry.countedBytes());
             entry.portal().close();
         }
     }
@@ -92,13 +93,9 @@ final class Portals {
     }
 
     private void closeIf(Predicate<Entry> doomed) {
-        byName.values().removeIf(entry -> {
-            boolean close = doomed.test(entry);
-            if (close) {
-                memory.release(entry.countedBytes());
-                entry.portal().close();
-            }
-            return close;
-        });
+        List.copyOf(byName.entrySet()).stream()
+                .filter(named -> doomed.test(named.getValue()))
+                .map(Map.Entry::getKey)
+                .forEach(this::close);
     }
 }

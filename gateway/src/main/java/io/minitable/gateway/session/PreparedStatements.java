@@ -1,14 +1,13 @@
 package io.minitable.gateway.session;
 
 import io.minitable.core.SqlState;
-import io.minitable.gateway.statement.MemoryBudget;
+import io.minitable.rpc.memory.MemoryAccount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * A session's prepared statements, by name. The empty name is the unnamed one, which each Parse replaces. A small
- * unnamed one is not counted against the budget, so that plain use goes on when others have spent it.
+ * A session's prepared statements, by name. The empty name is the unnamed one, which each Parse replaces.
  */
 final class PreparedStatements {
     private static final int MAX_STATEMENTS = 10_000;
@@ -17,10 +16,12 @@ final class PreparedStatements {
     static final long BYTES_PER_CHARACTER = 16;
 
     private final Map<String, Prepared> byName = new HashMap<>();
-    private final MemoryBudget memory;
+    private final KeptBytes kept;
+    private final StatementMemory running;
 
-    PreparedStatements(MemoryBudget memory) {
-        this.memory = memory;
+    PreparedStatements(MemoryAccount memory, StatementMemory running) {
+        this.running = running;
+        this.kept = new KeptBytes(memory, "prepared statements");
     }
 
     void add(String name, Prepared prepared) {
@@ -32,7 +33,7 @@ final class PreparedStatements {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "a session can hold at most " + MAX_STATEMENTS + " prepared statements", "DEALLOCATE some.");
         }
-        memory.reserve(countedBytes(name, prepared), "prepared statements");
+        kept.add(name, prepared.sizeBytes());
         byName.put(name, prepared);
     }
 
@@ -44,18 +45,21 @@ final class PreparedStatements {
         return prepared;
     }
 
+    /** As {@link #get}, once there is memory to bind it. */
+    Prepared toRun(String name) {
+        Prepared prepared = get(name);
+        running.ensure(StatementMemory.toRun(prepared, 0));
+        return prepared;
+    }
+
     void remove(String name) {
         Prepared removed = byName.remove(name);
         if (removed != null) {
-            memory.release(countedBytes(name, removed));
+            kept.remove(name, removed.sizeBytes());
         }
     }
 
     void clear() {
         List.copyOf(byName.keySet()).forEach(this::remove);
-    }
-
-    private static long countedBytes(String name, Prepared prepared) {
-        return Portals.countedBytes(name, BYTES_PER_CHARACTER * prepared.textLength());
     }
 }

@@ -25,6 +25,8 @@ final class Session implements Shortcut.Ending {
     private final Transaction transaction;
     private final Portals portals;
     private final PreparedStatements prepared;
+    private final KeptPlans plans;
+    private final StatementMemory memory;
     private final Conversation conversation;
     private final Shortcut shortcut;
 
@@ -41,11 +43,20 @@ final class Session implements Shortcut.Ending {
         this.output = state.connection().output();
         this.transaction = state.transaction();
         this.portals = new Portals(services.memory());
-        this.prepared = new PreparedStatements(services.memory());
-        var plans = new KeptPlans(services, state);
+        this.memory = new StatementMemory(services.memory(), state.settings(), activity);
+        this.prepared = new PreparedStatements(services.memory(), memory);
+
+        this.plans = new KeptPlans(services, state);
         var dispatcher = new Dispatcher(services, state, activity, portals, prepared);
         this.conversation = new Conversation(
-                state, portals, prepared, plans, dispatcher, new WriteSeries(services, state, activity, plans));
+                services,
+                state,
+                memory,
+                portals,
+                prepared,
+                plans,
+                dispatcher,
+                new WriteSeries(services, state, activity, plans));
         this.shortcut = new Shortcut(services, state, activity, prepared, plans, dispatcher, conversation, this);
     }
 
@@ -62,6 +73,7 @@ final class Session implements Shortcut.Ending {
         } finally {
             transaction.abandon();
             prepared.clear();
+            plans.clear();
             portals.closeAll();
         }
     }
@@ -123,6 +135,8 @@ final class Session implements Shortcut.Ending {
             fail(MinitableException.from(failure));
         } catch (StackOverflowError tooDeep) {
             fail(new SqlState("54001").error("the statement is nested too deeply"));
+        } finally {
+            memory.release();
         }
     }
 

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.KeyRead;
+import io.minitable.gateway.statement.RowSender;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
@@ -137,9 +139,15 @@ final class Shortcut implements Connection.Shortcut {
                     try {
                         List<@Nullable Object[]> rows =
                                 query.rows(portal.cancellation().await(answer));
-                        return rows == null ? Optional.empty() : Optional.of(() -> send(rows, portal));
+                        return rows == null
+                                        || rows.stream()
+                                                        .mapToLong(InParallel::sizeBytes)
+                                                        .sum()
+                                                > RowSender.LARGE_ROW_BYTES
+                                ? Optional.empty()
+                                : Optional.of(() -> send(rows, portal));
                     } catch (MinitableException failure) {
-                        if (failure.is(SqlState.UNDEFINED_TABLE)) {
+                        if (failure.is(SqlState.UNDEFINED_TABLE) || failure.is(SqlState.LIMIT_EXCEEDED)) {
                             return Optional.empty();
                         }
                         throw failure;

@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one session's settings. As in PostgreSQL, a rollback undoes what its transaction set. */
@@ -27,7 +29,19 @@ public final class SessionSettings {
     private static final int MAX_CHARACTERS = 8192;
 
     /** All that was set since start-up, for the session and for the transaction only. It never changes. */
-    public record Snapshot(Map<String, String> session, Map<String, String> local) {}
+    public record Snapshot(Map<String, String> session, Map<String, String> local) {
+        private static final int ENTRY_BYTES = 64;
+
+        public long sizeBytes() {
+            return Stream.of(session, local)
+                    .flatMap(values -> values.entrySet().stream())
+                    .mapToLong(entry -> ENTRY_BYTES
+                            + (long) Character.BYTES
+                                    * (entry.getKey().length()
+                                            + entry.getValue().length()))
+                    .sum();
+        }
+    }
 
     /** The values that each statement needs, parsed once for each change. */
     private record Parsed(ZoneId zone, ReadSettings reads, Duration statementTimeout, Duration idleTimeout) {}
@@ -38,6 +52,7 @@ public final class SessionSettings {
     private final Map<String, String> reported = new HashMap<>();
     private Ceilings ceilings;
     private Snapshot current = new Snapshot(Map.of(), Map.of());
+    private Consumer<Snapshot> roomCheck = _ -> {};
     private boolean unreportedChanges = true;
     private boolean isIsolationFixed;
     private @Nullable Parsed parsed;
@@ -100,7 +115,14 @@ public final class SessionSettings {
         if (session.size() + transaction.size() > MAX_SETTINGS) {
             throw SqlState.LIMIT_EXCEEDED.error("a session can hold at most " + MAX_SETTINGS + " settings");
         }
-        restore(new Snapshot(session, transaction));
+        Snapshot changed = new Snapshot(session, transaction);
+        roomCheck.accept(changed);
+        restore(changed);
+    }
+
+    /** Sets a check that is given the values after each {@link #set}, and may refuse them by throwing. */
+    public void checkRoomWith(Consumer<Snapshot> check) {
+        roomCheck = check;
     }
 
     /** Makes the transaction keep its modes, whatever becomes of their defaults. */

@@ -3,6 +3,7 @@ package io.minitable.gateway.statement;
 import io.minitable.client.Row;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.execute.RowExpressions;
+import io.minitable.sql.fetch.ReplySizes;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
@@ -39,10 +40,10 @@ public final class KeyRead {
                         .map(outputs -> new KeyRead(table, match, outputs)));
     }
 
-    /** Starts to read the row, unless no row can have the key. */
+    /** Starts to read the row, unless no row can have the key. That fails with 54000 if the row is not small. */
     public Optional<CompletableFuture<Optional<Row>>> start(StatementContext context, List<@Nullable Object> values) {
         context.session().require(Privilege.ANALYST, "any statement");
-        return match.key(values).map(context.source(table)::get);
+        return match.key(values).map(key -> context.source(table).get(key, ReplySizes.SMALL_BYTES));
     }
 
     /** The query's result, or null if it has to be run in the ordinary way. */

@@ -3,11 +3,12 @@ package io.minitable.gateway.statement;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +58,9 @@ public interface Rows extends AutoCloseable {
             if (first == null) {
                 return of(() -> null, this::close);
             }
-            AtomicBoolean taken = new AtomicBoolean();
-            return of(() -> taken.getAndSet(true) ? next() : first, this::close);
+            Queue<@Nullable Object[]> ahead = new ArrayDeque<>();
+            ahead.add(first);
+            return of(() -> ahead.isEmpty() ? next() : ahead.remove(), this::close);
         } catch (RuntimeException failure) {
             close();
             throw failure;

@@ -3,6 +3,7 @@ package io.minitable.gateway.statement;
 import io.minitable.client.MinitableClient;
 import io.minitable.gateway.backup.Backups;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.execute.QueryRunner;
 
 /**
@@ -15,9 +16,10 @@ public record Services(
         Controllers controllers,
         MinitableClient client,
         QueryRunner queries,
+        int maxResultRowBytes,
         Backups backups,
         SpoolSpace spools,
-        MemoryBudget memory,
+        MemoryAccount memory,
         KeyLocks keyLocks,
         OpenSessions sessions,
         SlowStatements slowStatements,

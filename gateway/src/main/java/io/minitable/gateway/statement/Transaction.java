@@ -5,6 +5,9 @@ import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.execute.WatermarkPin;
 import io.minitable.sql.fetch.BlockSnapshot;
@@ -25,6 +28,9 @@ public final class Transaction {
 
     private static final int MAX_SAVEPOINTS = 1000;
 
+    /** Settings up to this size are never refused for want of memory. */
+    private static final int FEW_SETTINGS_BYTES = 64 << 10;
+
     /** The codes are the protocol's. */
     public enum Status {
         NO_BLOCK('I'),
@@ -42,11 +48,12 @@ public final class Transaction {
         }
     }
 
-    private record Savepoint(String name, SessionSettings.Snapshot settings, long portalsOpened) {}
+    private record Savepoint(String name, SessionSettings.Snapshot settings, long portalsOpened, long bytesUpToHere) {}
 
     private final SessionSettings settings;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private SessionSettings.Snapshot settingsAtStart;
+    private final Claim settingsMemory;
     private Status status = Status.NO_BLOCK;
     private boolean written;
     private @Nullable Instant start;
@@ -55,9 +62,21 @@ public final class Transaction {
     private final SentWrites sentWrites = new SentWrites();
     private @Nullable BlockDefinitions definitions;
 
-    public Transaction(SessionSettings settings) {
+    public Transaction(SessionSettings settings, MemoryAccount memory) {
+        this.settingsMemory = memory.claim(Use.KEPT);
         this.settings = settings;
         this.settingsAtStart = settings.snapshot();
+        settings.checkRoomWith(changed -> holdSettings(savedBytes() + changed.sizeBytes()));
+    }
+
+    private long savedBytes() {
+        return savepoints.isEmpty() ? 0 : savepoints.getLast().bytesUpToHere();
+    }
+
+    private void holdSettings(long bytes) {
+        if (bytes > FEW_SETTINGS_BYTES) {
+            settingsMemory.require(bytes, "settings and savepoints");
+        }
     }
 
     public Status status() {
@@ -118,6 +137,7 @@ public final class Transaction {
 
     /** For a session that ends. */
     public void abandon() {
+        settingsMemory.close();
         snapshot.close();
     }
 
@@ -184,8 +204,12 @@ public final class Transaction {
         if (savepoints.size() == MAX_SAVEPOINTS) {
             throw SqlState.LIMIT_EXCEEDED.error("a transaction can hold at most " + MAX_SAVEPOINTS + " savepoints");
         }
+        SessionSettings.Snapshot saved = settings.snapshot();
+        boolean isNew = savepoints.isEmpty() || !savepoints.getLast().settings().equals(saved);
+        long bytes = savedBytes() + (isNew ? saved.sizeBytes() : 0);
+        holdSettings(bytes + saved.sizeBytes());
         settings.fixIsolation();
-        savepoints.add(new Savepoint(name, settings.snapshot(), portalsOpened));
+        savepoints.add(new Savepoint(name, saved, portalsOpened, bytes));
     }
 
     public void release(String name) {
@@ -217,6 +241,9 @@ public final class Transaction {
     }
 
     private void end() {
+        if (!savepoints.isEmpty() || !settingsAtStart.equals(settings.snapshot())) {
+            settingsMemory.resize(settings.snapshot().sizeBytes());
+        }
         settingsAtStart = settings.snapshot();
         status = Status.NO_BLOCK;
         savepoints.clear();

@@ -1,5 +1,8 @@
 package io.minitable.gateway.wire;
 
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -21,6 +24,9 @@ public final class Connection {
     /** Reading from the socket pauses while this many bytes wait for the session. */
     private static final int MAX_QUEUED_BYTES = 512 << 10;
 
+    /** The same while the gateway is short of memory, with the frame that the session has taken. */
+    private static final int ASSURED_BYTES = 32 << 10;
+
     /** What a frame costs beyond its body, so that empty ones count too. */
     private static final int FRAME_OVERHEAD_BYTES = 64;
 
@@ -35,11 +41,13 @@ public final class Connection {
 
     private final Channel channel;
     private final FrameDecoder decoder;
-    private final MessageMemory memory;
+    private final MemoryAccount memory;
+    private final Claim claim;
     private final Output output;
     private final Deque<Frame> frames = new ArrayDeque<>();
     private int queuedBytes;
-    private int inUseBytes;
+    private long unclaimedBytes;
+    private @Nullable Frame inUse;
     private @Nullable Shortcut shortcut;
 
     /** While a shortcut is under way, the session's thread does nothing. */
@@ -52,7 +60,8 @@ public final class Connection {
     private volatile Runnable whileWaiting = () -> {};
     private volatile boolean polls = true;
 
-    Connection(Channel channel, FrameDecoder decoder, MessageMemory memory) {
+    Connection(Channel channel, FrameDecoder decoder, MemoryAccount memory) {
+        this.claim = memory.claim(Use.MESSAGES);
         this.channel = channel;
         this.decoder = decoder;
         this.memory = memory;
@@ -102,8 +111,7 @@ public final class Connection {
 
     /** Waits for the next frame. The one before it no longer counts as held. */
     public synchronized Frame next() {
-        memory.release(inUseBytes);
-        inUseBytes = 0;
+        releaseInUse();
         while (lent || frames.isEmpty()) {
             if (lent) {
                 sleep(0);
@@ -112,7 +120,7 @@ public final class Connection {
             }
         }
         Frame frame = take();
-        inUseBytes = frame.sizeBytes();
+        inUse = frame;
         return frame;
     }
 
@@ -129,8 +137,28 @@ public final class Connection {
     private Frame take() {
         Frame frame = frames.remove();
         queuedBytes -= frame.sizeBytes() + FRAME_OVERHEAD_BYTES;
-        channel.config().setAutoRead(queuedBytes < MAX_QUEUED_BYTES);
+        paceReading();
         return frame;
+    }
+
+    private void releaseInUse() {
+        if (inUse != null) {
+            release(inUse);
+            inUse = null;
+        }
+    }
+
+    private void release(Frame frame) {
+        frame.release();
+        unclaimedBytes -= frame.unclaimedBytes() + FRAME_OVERHEAD_BYTES;
+        paceReading();
+    }
+
+    private void paceReading() {
+        claim.resize(unclaimedBytes);
+        channel.config()
+                .setAutoRead(queuedBytes < MAX_QUEUED_BYTES
+                        && (unclaimedBytes < ASSURED_BYTES || memory.hasRoom(Use.MESSAGES, 0)));
     }
 
     /** Hands on the frames that have been received. */
@@ -154,7 +182,7 @@ public final class Connection {
         try {
             answered = finish.getAsInt();
             for (int i = 0; i < answered; i++) {
-                memory.release(take().sizeBytes());
+                release(take());
             }
         } finally {
             lent = false;
@@ -184,12 +212,13 @@ public final class Connection {
 
     synchronized void received(Frame frame) {
         if (released) {
-            memory.release(frame.sizeBytes());
+            frame.release();
             return;
         }
         frames.add(frame);
         queuedBytes += frame.sizeBytes() + FRAME_OVERHEAD_BYTES;
-        channel.config().setAutoRead(queuedBytes < MAX_QUEUED_BYTES);
+        unclaimedBytes += frame.unclaimedBytes() + FRAME_OVERHEAD_BYTES;
+        paceReading();
     }
 
     /** Notes that the gateway is shutting down, for the session to see when it next waits. */
@@ -241,9 +270,8 @@ public final class Connection {
     /** Closes the socket once what is left has been sent, or the client has failed to take it in time. */
     public synchronized void close() {
         released = true;
-        memory.release(inUseBytes);
-        inUseBytes = 0;
-        frames.forEach(frame -> memory.release(frame.sizeBytes()));
+        releaseInUse();
+        frames.forEach(this::release);
         frames.clear();
         output.flushWithoutWaiting();
         Future<?> timeout = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);

@@ -1,6 +1,7 @@
 package io.minitable.gateway.wire;
 
 import io.minitable.core.MinitableException;
+import io.minitable.rpc.memory.Claim;
 import org.jspecify.annotations.Nullable;
 
 /** One message as it came off the socket, or the reason why its body was skipped. */
@@ -22,19 +23,22 @@ public final class Frame {
     private final char type;
     private final byte[] body;
     private final @Nullable MinitableException refusal;
+    private final @Nullable Claim claim;
 
-    Frame(char type, byte[] body) {
-        this(type, body, null);
+    /** Only a large frame has a claim of its own. */
+    Frame(char type, byte[] body, @Nullable Claim claim) {
+        this(type, body, claim, null);
     }
 
-    private Frame(char type, byte[] body, @Nullable MinitableException refusal) {
+    private Frame(char type, byte[] body, @Nullable Claim claim, @Nullable MinitableException refusal) {
+        this.claim = claim;
         this.type = type;
         this.body = body;
         this.refusal = refusal;
     }
 
     static Frame refused(char type, MinitableException refusal) {
-        return new Frame(type, new byte[0], refusal);
+        return new Frame(type, new byte[0], null, refusal);
     }
 
     public char type() {
@@ -47,6 +51,17 @@ public final class Frame {
             throw refusal;
         }
         return body;
+    }
+
+    /** The bytes that its connection has to count. */
+    int unclaimedBytes() {
+        return claim == null ? body.length : 0;
+    }
+
+    void release() {
+        if (claim != null) {
+            claim.close();
+        }
     }
 
     int sizeBytes() {

@@ -2,19 +2,26 @@ package io.minitable.gateway.wire;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts the byte stream into frames. A message that is too large is skipped and reported, so the
  * session survives it. COPY data is a stream, and is passed on in pieces whatever its size.
  *
- * <p>Whoever takes a frame gives its bytes back to the {@link MessageMemory}.
+ * <p>Whoever takes a frame releases it.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
     static final int MAX_MESSAGE_BYTES = 16 << 20;
+
+    /** Messages up to this size are always taken. Their connection reads no further while memory is short. */
+    private static final int SMALL_BYTES = 256 << 10;
 
     /** A stranger may make the server hold no more than this. */
     private static final int MAX_LOGIN_BYTES = 10_000;
@@ -28,7 +35,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
         SKIPPED
     }
 
-    private final MessageMemory memory;
+    private final MemoryAccount memory;
+    private @Nullable Claim claim;
     private volatile boolean authenticated;
     private boolean typed;
     private boolean broken;
@@ -36,7 +44,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private char type = Frame.STARTUP;
     private int bodyBytes;
 
-    FrameDecoder(MessageMemory memory) {
+    FrameDecoder(MemoryAccount memory) {
         this.memory = memory;
     }
 
@@ -71,7 +79,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
             }
             case STREAMED -> {
                 if (in.isReadable()) {
-                    int available = Math.min(in.readableBytes(), MessageMemory.SMALL_BYTES);
+                    int available = Math.min(in.readableBytes(), SMALL_BYTES);
                     out.add(take(in, Math.min(available, bodyBytes)));
                 }
             }
@@ -93,14 +101,20 @@ final class FrameDecoder extends ByteToMessageDecoder {
         if (length < Integer.BYTES || (!authenticated && length > MAX_LOGIN_BYTES)) {
             throw lostTrack("invalid message length");
         }
-        if (type == Frame.COPY_DATA && bodyBytes > MessageMemory.SMALL_BYTES) {
+        if (type == Frame.COPY_DATA && bodyBytes > SMALL_BYTES) {
             body = Body.STREAMED;
-        } else if (bodyBytes <= MAX_MESSAGE_BYTES && memory.tryReserve(bodyBytes)) {
+        } else if (bodyBytes <= MAX_MESSAGE_BYTES && findsRoom()) {
             body = Body.COLLECTED;
         } else {
             body = Body.SKIPPED;
+            claim = null;
             out.add(Frame.refused(type, refusal()));
         }
+    }
+
+    private boolean findsRoom() {
+        claim = bodyBytes > SMALL_BYTES ? memory.claim(Use.LARGE_MESSAGES) : null;
+        return claim == null || claim.tryResize(bodyBytes);
     }
 
     private MinitableException refusal() {
@@ -117,7 +131,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
         byte[] taken = new byte[bytes];
         in.readBytes(taken);
         consumed(bytes);
-        return new Frame(type, taken);
+        Frame frame = new Frame(type, taken, claim);
+        claim = null;
+        return frame;
     }
 
     private void consumed(int bytes) {
@@ -134,8 +150,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
-        if (body == Body.COLLECTED) {
-            memory.release(bodyBytes);
+        if (claim != null) {
+            claim.close();
         }
     }
 }

@@ -57,6 +57,7 @@ public final class Output {
     private final Sink sink;
     private ByteBuf buffer = Unpooled.buffer(INITIAL_BYTES);
     private int lengthIndex;
+    private boolean holdsBack;
 
     Output(Sink sink) {
         this.sink = sink;
@@ -135,7 +136,11 @@ public final class Output {
     }
 
     private static void writeRow(ByteBuf out, byte[][] values) {
-        out.writeShort(values.length);
+        int bytes = Short.BYTES;
+        for (byte[] value : values) {
+            bytes += Integer.BYTES + (value == null ? 0 : value.length);
+        }
+        out.ensureWritable(bytes).writeShort(values.length);
         for (byte[] value : values) {
             if (value == null) {
                 out.writeInt(-1);
@@ -205,6 +210,24 @@ public final class Output {
         send(true);
     }
 
+    /** Sends what the writer adds, without waiting for the client, and returns how many bytes have left with that. */
+    public int sendAtOnce(Runnable writer) {
+        holdsBack = true;
+        try {
+            writer.run();
+        } finally {
+            holdsBack = false;
+        }
+        int bytes = buffer.readableBytes();
+        flushWithoutWaiting();
+        return bytes;
+    }
+
+    /** Waits while the client is far behind in reading. */
+    public void awaitRoom() {
+        sink.send(Unpooled.EMPTY_BUFFER, true);
+    }
+
     void flushWithoutWaiting() {
         send(false);
     }
@@ -233,7 +256,7 @@ public final class Output {
 
     private void end() {
         setLength();
-        if (buffer.readableBytes() >= FLUSH_BYTES) {
+        if (buffer.readableBytes() >= FLUSH_BYTES && !holdsBack) {
             flush();
         }
     }

@@ -1,7 +1,6 @@
 package io.minitable.gateway.wire;
 
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.net.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -18,20 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens for PostgreSQL clients. */
 public final class SqlServer implements AutoCloseable {
-    /** A small share of the heap, since a statement takes tens of times its length while it is parsed and bound. */
-    private static final int LARGE_MESSAGE_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 64, FrameDecoder.MAX_MESSAGE_BYTES, 1 << 30);
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
-    private final MessageMemory memory = new MessageMemory(LARGE_MESSAGE_BYTES);
     private final EventLoopGroup threads;
 
     /** Binds the address. Without {@code tls}, requests for encryption are declined. */
-    public SqlServer(InetSocketAddress address, @Nullable SslContext tls, Sessions sessions, MeterRegistry meters) {
-        Gauge.builder("minitable.gateway.message.memory.free.bytes", memory, MessageMemory::freeBytes)
-                .description("Memory left for large SQL messages")
-                .register(meters);
+    public SqlServer(InetSocketAddress address, @Nullable SslContext tls, Sessions sessions, MemoryAccount memory) {
         threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
                 new DefaultThreadFactory("sql-io", true),

@@ -15,6 +15,9 @@ import io.minitable.protocol.Mutation;
 record Change(Write write, ByteString image, ByteString proposed, long timestamp) {
     private static final int OVERHEAD_BYTES = 32;
 
+    /** Its objects, and those that follow it while it is sent. */
+    private static final int HEAP_OVERHEAD_BYTES = 300;
+
     static Change of(Mutation.Kind kind, Key key, ByteString value, long ifTimestamp) {
         return of(new Write(kind, key, value, ifTimestamp));
     }
@@ -46,6 +49,14 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
 
     Change committedAt(long commitTimestamp) {
         return new Change(write, image, ByteString.EMPTY, commitTimestamp);
+    }
+
+    boolean isPatch() {
+        return write.kind() == Mutation.Kind.UPDATE || write.kind() == Mutation.Kind.UPSERT;
+    }
+
+    int heapBytes() {
+        return HEAP_OVERHEAD_BYTES + sizeBytes();
     }
 
     /** No less than it takes on disk. */

@@ -20,7 +20,7 @@ final class Expressions {
     private Expressions() {}
 
     /** The outputs for each row that meets the condition, in order. The rows hold the input variables. */
-    static List<@Nullable Object[]> evaluate(
+    static Rows evaluate(
             StatementContext context,
             BoundWrite write,
             Supplier<Optional<RowExpressions>> compiled,
@@ -29,18 +29,26 @@ final class Expressions {
             Scalar condition,
             List<Scalar> outputs) {
         if (rows.isEmpty()) {
-            return rows;
+            return Rows.of(rows);
         }
-        return compiled.get().flatMap(expressions -> expressions.over(rows)).orElseGet(() -> {
-            Relation held = new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
-            // Constants stay here. They differ from one statement to the next, and no plan could be used twice.
-            List<Scalar> unknown = outputs.stream()
-                    .filter(output -> !RowExpressions.isLiteral(output))
-                    .toList();
-            return Rows.map(
-                    select(context, write, held, condition, unknown).toList(),
-                    computed -> RowExpressions.withConstants(outputs, computed));
-        });
+        return compiled.get()
+                .flatMap(expressions -> expressions.over(rows))
+                .map(Rows::of)
+                .orElseGet(() -> {
+                    Relation held =
+                            new Relation.Scan(new Table.Virtual("rows", Plan.fields(inputs), () -> rows), inputs, null);
+                    // Constants stay here. They differ from one statement to the next, and no plan could be used twice.
+                    List<Scalar> unknown = outputs.stream()
+                            .filter(output -> !RowExpressions.isLiteral(output))
+                            .toList();
+                    Rows computed = select(context, write, held, condition, unknown);
+                    return Rows.of(
+                            () -> {
+                                @Nullable Object[] row = computed.next();
+                                return row == null ? null : RowExpressions.withConstants(outputs, row);
+                            },
+                            computed::close);
+                });
     }
 
     static Rows select(

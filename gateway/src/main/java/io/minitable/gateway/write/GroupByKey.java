@@ -48,12 +48,12 @@ final class GroupByKey extends WriteGroup {
     }
 
     @Override
-    public int run(Progress progress) {
+    int send(Progress progress) {
         end = statements.size();
         tags = new String[end];
         for (int fruitlessWaves = 0; answered < end; ) {
             int answeredBefore = answered;
-            send(nextWave(), progress);
+            sendWave(nextWave(), progress);
             for (; answered < end && tags[answered] != null; answered++) {
                 progress.succeeded(answered, requireNonNull(tags[answered]));
             }
@@ -86,7 +86,7 @@ final class GroupByKey extends WriteGroup {
         return wave;
     }
 
-    private void send(List<Integer> wave, Progress progress) {
+    private void sendWave(List<Integer> wave, Progress progress) {
         List<Optional<Row>> stored;
         try {
             stored = readAhead(wave.stream().map(statements::get).toList(), progress);
@@ -113,7 +113,7 @@ final class GroupByKey extends WriteGroup {
     /** The mutations to send, whose statements it adds to {@code sent}. A statement that changes nothing is done at its read. */
     private List<Change> changes(List<Integer> wave, List<Optional<Row>> stored, List<Integer> sent) {
         List<Change> changes = new ArrayList<>();
-        for (int i = 0, bytes = 0; i < wave.size() && wave.get(i) < end && bytes < MAX_BYTES; i++) {
+        for (int i = 0, bytes = 0; i < stored.size() && wave.get(i) < end && hasRoomAfter(bytes); i++) {
             LoneWrite statement = statements.get(wave.get(i));
             try {
                 Change change = statement.change(context, stored.get(i));

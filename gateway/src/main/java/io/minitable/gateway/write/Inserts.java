@@ -43,11 +43,11 @@ final class Inserts {
                 return rows.write(onWritten);
             }
         }
-        try (Spool changes = new Spool(context.services().spools())) {
+        try (Spool changes = Spool.of(context)) {
             if (conflict.assignments().isEmpty()) {
                 forEachRow(row -> changes.add(NewRows.insertion(schema, row)));
                 return new Sender(context, context.source(write.table()), Sender.Revision.DROP, onWritten)
-                        .sendAll(changes::takeBatch);
+                        .sendAll(changes);
             }
             return upsert(conflict, changes);
         }
@@ -65,7 +65,7 @@ final class Inserts {
         RowRule rule = RowRule.of(write, conflict);
         var fromRows = new RowChanges(context, context.source(write.table()), rule);
         boolean onlyCopies = !rule.needsImage() && onlyCopies(conflict);
-        try (Spool toRead = new Spool(context.services().spools());
+        try (Spool toRead = Spool.of(context);
                 SeenKeys keys = new SeenKeys(
                         context.services().memory(), context.services().spools())) {
             forEachRow(row -> {
@@ -81,6 +81,9 @@ final class Inserts {
                                                 insertion.write().value())
                                         : merge);
             });
+            if (changes.count() + toRead.count() > 1) {
+                RowGrowth.check(context, write.table(), changes);
+            }
             return fromRows.readAndSend(toRead, changes, onWritten);
         }
     }

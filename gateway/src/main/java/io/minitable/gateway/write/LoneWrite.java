@@ -10,6 +10,7 @@ import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.tree.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -83,19 +84,18 @@ public final class LoneWrite {
         if (rule == null) {
             return wanted;
         }
-        Optional<Change> change = stored.isEmpty()
-                ? rule.ifAbsent(wanted)
-                : rule
-                        .changes(
-                                context,
-                                List.<@Nullable Object[]>of(rule.input(stored.get(), wanted.proposed(), values)))
-                        .stream()
-                        .findFirst();
-        return change.orElseGet(() -> Change.of(
-                Mutation.Kind.CHECK,
-                key(),
-                ByteString.EMPTY,
-                stored.map(Row::commitTimestamp).orElse(0L)));
+        List<Change> made = new ArrayList<>();
+        stored.ifPresentOrElse(
+                row -> rule.changes(
+                        context, List.<@Nullable Object[]>of(rule.input(row, wanted.proposed(), values)), made::add),
+                () -> rule.ifAbsent(wanted).ifPresent(made::add));
+        return made.stream()
+                .findFirst()
+                .orElseGet(() -> Change.of(
+                        Mutation.Kind.CHECK,
+                        key(),
+                        ByteString.EMPTY,
+                        stored.map(Row::commitTimestamp).orElse(0L)));
     }
 
     /** Sends the mutation by itself, if that needs neither a read nor a wait for room. */

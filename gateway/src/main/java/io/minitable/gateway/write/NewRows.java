@@ -28,7 +28,7 @@ public final class NewRows implements AutoCloseable {
         this.context = context;
         this.table = table;
         this.keys = new SeenKeys(context.services().memory(), context.services().spools());
-        this.spool = new Spool(context.services().spools());
+        this.spool = Spool.of(context);
     }
 
     /** Checks the values of all the table's columns. Any thread may call it. */
@@ -51,10 +51,10 @@ public final class NewRows implements AutoCloseable {
     }
 
     long write(Consumer<Change> onWritten) {
-        Sender.Revision refuse = missed -> {
+        Sender.Revision refuse = (missed, _) -> {
             throw duplicate(context, table, missed.getFirst().key());
         };
-        return new Sender(context, context.source(table), refuse, onWritten).sendAll(spool::takeBatch);
+        return new Sender(context, context.source(table), refuse, onWritten).sendAll(spool);
     }
 
     static Change insertion(TableSchema schema, List<@Nullable Object> row) {

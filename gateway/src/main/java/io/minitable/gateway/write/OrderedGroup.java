@@ -40,7 +40,7 @@ final class OrderedGroup extends WriteGroup {
     }
 
     @Override
-    public int run(Progress progress) {
+    int send(Progress progress) {
         List<Change> changes = changes(progress);
         List<Write> writes = changes.stream().map(Change::write).toList();
         List<CompletableFuture<WriteResult>> outcomes =
@@ -84,7 +84,7 @@ final class OrderedGroup extends WriteGroup {
         try {
             List<Optional<Row>> stored = readAhead(statements, progress);
             progress.await(() -> {
-                for (int i = 0, bytes = 0; i < statements.size() && bytes < MAX_BYTES; i++) {
+                for (int i = 0, bytes = 0; i < stored.size() && hasRoomAfter(bytes); i++) {
                     changes.add(statements.get(i).change(context, stored.get(i)));
                     bytes += changes.getLast().sizeBytes();
                 }

@@ -1,13 +1,19 @@
 package io.minitable.gateway.write;
 
 import io.minitable.client.Row;
+import io.minitable.client.Table;
+import io.minitable.core.Key;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.ReplySizes;
 import java.util.List;
 import java.util.Optional;
 
 /** How many of a table's rows to read at once. It starts small, and grows as far as the rows' width allows. */
 public final class ReadSize {
-    private static final int READ_BYTES = 8 << 20;
+    private static final int READ_BYTES = ReplySizes.LARGEST_BYTES / 2;
     private static final int GROWTH = 4;
+    private static final int ROW_OVERHEAD_BYTES = 16;
 
     private final int fewest;
     private final int most;
@@ -24,12 +30,39 @@ public final class ReadSize {
         return rows;
     }
 
-    void note(List<Optional<Row>> read) {
-        for (Optional<Row> row : read) {
-            widestRowBytes =
-                    Math.max(widestRowBytes, row.isPresent() ? row.get().value().size() : 0);
+    /**
+     * Reads the rows of some of the first keys, at least one, and leaves the claim covering them.
+     *
+     * @param leastValueBytes shorter rows count as absent
+     */
+    List<Optional<Row>> read(Table table, List<Key> keys, int leastValueBytes, Claim claim, Cancellation cancellation) {
+        while (true) {
+            List<Key> some = keys.subList(0, Math.min(keys.size(), rows));
+            Optional<List<Optional<Row>>> read = ReplySizes.read(
+                    claim,
+                    Math.clamp(2L * some.size() * widestRowBytes, ReplySizes.SMALL_BYTES, ReplySizes.LARGEST_BYTES),
+                    cancellation,
+                    bytes -> cancellation.await(
+                            table.getAll(some, new Table.RowSizes(leastValueBytes, bytes / some.size()))));
+            if (read.isPresent()) {
+                rows = Math.clamp((long) GROWTH * some.size(), rows, most);
+                noteWidth(read.get().stream()
+                        .flatMap(Optional::stream)
+                        .mapToInt(row -> ROW_OVERHEAD_BYTES
+                                + row.key().bytes().length
+                                + row.value().size())
+                        .max()
+                        .orElse(0));
+                return read.get();
+            }
+            noteWidth(GROWTH * (ReplySizes.LARGEST_BYTES / some.size()));
         }
-        rows = Math.clamp(READ_BYTES / widestRowBytes, 1, Math.clamp((long) GROWTH * read.size(), rows, most));
+    }
+
+    /** Notes the size of a row, or of what was made of one. */
+    void noteWidth(int bytes) {
+        widestRowBytes = Math.max(widestRowBytes, bytes);
+        rows = Math.clamp(READ_BYTES / widestRowBytes, 1, rows);
     }
 
     /** Notes that only so many of the rows were of use. */

@@ -3,6 +3,8 @@ package io.minitable.gateway.write;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.tree.Binding;
@@ -15,15 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows that a statement has written, and computes its RETURNING list from them as the client reads. */
 final class Returning implements Rows {
+    /** Less than for sending, since a batch stays for as long as the client takes. */
+    private static final int BATCH_BYTES = 512 << 10;
+
     private final StatementContext context;
     private final BoundWrite write;
     private final Spool written;
+    private final Claim claim;
     private Rows batch = () -> null;
 
     Returning(StatementContext context, BoundWrite write) {
         this.context = context;
         this.write = write;
-        this.written = new Spool(context.services().spools());
+        this.written = new Spool(context.services().spools(), context.services().memory(), BATCH_BYTES);
+        this.claim = context.services().memory().claim(Use.CHANGES);
     }
 
     /** Whether the list can be computed from the key, the commit timestamp and these columns. */
@@ -54,24 +61,28 @@ final class Returning implements Rows {
         if (row != null || write.returning().isEmpty()) {
             return row;
         }
+        batch.close();
+        context.cancellation().obtain(claim, 2 * written.heapBytes(1));
         List<@Nullable Object[]> rows = Rows.map(
                 written.takeBatch(),
                 change -> Rows.ofScan(write.table().schema(), change.key(), change.returnedRow(), change.timestamp()));
         List<Scalar> outputs = write.returning().stream().map(Binding::value).toList();
         List<Scalar.Variable> inputs = write.target().columns();
-        batch = Rows.of(Expressions.evaluate(
+        batch = Expressions.evaluate(
                 context,
                 write,
                 () -> RowExpressions.of(inputs, Scalar.Constant.TRUE, outputs, write.variables()),
                 inputs,
                 rows,
                 Scalar.Constant.TRUE,
-                outputs));
+                outputs);
         return batch.next();
     }
 
     @Override
     public void close() {
+        claim.close();
+        batch.close();
         written.close();
     }
 }

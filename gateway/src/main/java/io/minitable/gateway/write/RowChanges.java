@@ -6,14 +6,16 @@ import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,54 +35,65 @@ final class RowChanges implements Sender.Revision {
 
     /** Adds the changes that the rows to be read call for, sends them all, and returns the number of rows written. */
     long readAndSend(Spool toRead, Spool changes, Consumer<Change> onWritten) {
-        List<Change> first = toRead.takeBatch();
-        Supplier<Long> work = () -> {
-            for (List<Change> batch = first; !batch.isEmpty(); batch = toRead.takeBatch()) {
-                revise(batch).forEach(changes::add);
+        Supplier<Long> send = () -> new Sender(context, table, this, onWritten).sendAll(changes);
+        if (toRead.count() == 1) {
+            List<Change> only = toRead.takeBatch();
+            return context.services()
+                    .keyLocks()
+                    .inTurn(table.id(), only.getFirst().key(), context.cancellation(), () -> {
+                        revise(only, changes::add);
+                        return send.get();
+                    });
+        }
+        try (Claim batches = context.services().memory().claim(Use.CHANGES)) {
+            context.cancellation().obtain(batches, toRead.heapBytes(1));
+            for (List<Change> batch = toRead.takeBatch(); !batch.isEmpty(); batch = toRead.takeBatch()) {
+                revise(batch, changes::add);
             }
-            return new Sender(context, table, this, onWritten).sendAll(changes::takeBatch);
-        };
-        return first.size() == 1
-                ? context.services()
-                        .keyLocks()
-                        .inTurn(table.id(), first.getFirst().key(), context.cancellation(), work)
-                : work.get();
+        }
+        return send.get();
     }
 
     /** Reads the rows with these changes' keys, and gives the changes that they call for now, in the same order. */
     @Override
-    public List<Change> revise(List<Change> wanted) {
-        List<Change> changes = new ArrayList<>();
-        for (int start = 0; start < wanted.size(); ) {
-            int end = Math.min(wanted.size(), start + readSize.rows());
-            changes.addAll(read(wanted.subList(start, end)));
-            start = end;
-        }
-        return changes;
-    }
-
-    private List<Change> read(List<Change> wanted) {
+    public void revise(List<Change> wanted, Consumer<Change> sink) {
         Map<Key, Change> byKey = new LinkedHashMap<>();
         wanted.forEach(change -> byKey.put(change.key(), change));
-        List<Optional<Row>> stored = context.cancellation().await(table.getAll(List.copyOf(byKey.keySet())));
-        readSize.note(stored);
+        List<Change> distinct = List.copyOf(byKey.values());
+        List<Key> keys = List.copyOf(byKey.keySet());
+        try (Claim claim = context.services().memory().claim(Use.OLD_ROWS)) {
+            for (int done = 0; done < keys.size(); ) {
+                List<Optional<Row>> stored =
+                        readSize.read(table, keys.subList(done, keys.size()), 0, claim, context.cancellation());
+                compute(distinct.subList(done, done + stored.size()), stored, sink);
+                done += stored.size();
+            }
+        }
+    }
+
+    /** New rows may be far larger than the old ones, so each is passed on as it is computed. */
+    private void compute(List<Change> wanted, List<Optional<Row>> stored, Consumer<Change> sink) {
         List<@Nullable Object[]> rows = new ArrayList<>();
-        Map<Key, Change> changes = new HashMap<>();
-        Iterator<Optional<Row>> reads = stored.iterator();
-        for (Change change : byKey.values()) {
-            reads.next()
+        Map<Key, Integer> places = new HashMap<>();
+        NavigableMap<Integer, Change> insertions = new TreeMap<>();
+        for (int i = 0; i < wanted.size(); i++) {
+            int place = i;
+            Change change = wanted.get(place);
+            places.put(change.key(), place);
+            stored.get(place)
                     .ifPresentOrElse(
                             row -> rows.add(rule.input(row, change.proposed(), List.of())),
-                            () -> rule.ifAbsent(change).ifPresent(insertion -> changes.put(change.key(), insertion)));
+                            () -> rule.ifAbsent(change).ifPresent(insertion -> insertions.put(place, insertion)));
         }
-        for (Change change : rule.changes(context, rows)) {
-            changes.put(
-                    change.key(),
-                    change.withProposed(requireNonNull(byKey.get(change.key())).proposed()));
-        }
-        return byKey.keySet().stream()
-                .map(changes::get)
-                .filter(Objects::nonNull)
-                .toList();
+        rule.changes(context, rows, change -> {
+            int place = requireNonNull(places.get(change.key()));
+            RowGrowth.check(stored.get(place).orElseThrow(), change);
+            readSize.noteWidth(change.sizeBytes());
+            Map<Integer, Change> earlier = insertions.headMap(place);
+            earlier.values().forEach(sink);
+            earlier.clear();
+            sink.accept(change.withProposed(wanted.get(place).proposed()));
+        });
+        insertions.values().forEach(sink);
     }
 }

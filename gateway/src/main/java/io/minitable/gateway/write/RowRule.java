@@ -101,9 +101,13 @@ final class RowRule {
     /** Scans the table for the rows that meet the condition. */
     void scan(StatementContext context, Consumer<Change> sink) {
         try (Rows rows = Expressions.select(context, write, write.target(), condition, outputs)) {
-            for (@Nullable Object[] row = rows.next(); row != null; row = rows.next()) {
-                sink.accept(change(row));
-            }
+            changes(rows, sink);
+        }
+    }
+
+    private void changes(Rows computed, Consumer<Change> sink) {
+        for (@Nullable Object[] row = computed.next(); row != null; row = computed.next()) {
+            sink.accept(change(row));
         }
     }
 
@@ -125,13 +129,10 @@ final class RowRule {
     }
 
     /** The changes to those of the rows that meet the condition. Each applies only if its row is still the same. */
-    List<Change> changes(StatementContext context, List<@Nullable Object[]> rows) {
-        List<Change> changes = new ArrayList<>(rows.size());
-        for (@Nullable
-        Object[] computed : Expressions.evaluate(context, write, compiled, inputs, rows, condition, outputs)) {
-            changes.add(change(computed));
+    void changes(StatementContext context, List<@Nullable Object[]> rows, Consumer<Change> sink) {
+        try (Rows computed = Expressions.evaluate(context, write, compiled, inputs, rows, condition, outputs)) {
+            changes(computed, sink);
         }
-        return changes;
     }
 
     /** The change if the key has no row. */

@@ -6,8 +6,10 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
-import io.minitable.gateway.statement.MemoryBudget;
 import io.minitable.gateway.statement.SpoolSpace;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -16,12 +18,11 @@ import java.nio.channels.FileChannel;
 
 /**
  * The keys of one statement, for finding a repeat before anything is written. Each is kept as a 127-bit fingerprint
- * in an open-addressed array. That is on the heap while the budget that the gateway's statements share allows, and else in a
+ * in an open-addressed array. That is on the heap while there is room, and else in a
  * mapped file of the spool. For one thread.
  */
 final class SeenKeys implements AutoCloseable {
-    /** Arrays up to this length are not counted, so that small statements never depend on the budget. */
-    private static final int FREE_LONGS = 1 << 14;
+    private static final int ZEROS_BYTES = 128 << 10;
 
     private static final int MAX_HEAP_LONGS = 1 << 30;
 
@@ -49,12 +50,12 @@ final class SeenKeys implements AutoCloseable {
         }
     }
 
-    private final MemoryBudget memory;
+    private final MemoryAccount memory;
     private final SpoolSpace disk;
     private Slots slots = onHeap(8, () -> {});
     private long count;
 
-    SeenKeys(MemoryBudget memory, SpoolSpace disk) {
+    SeenKeys(MemoryAccount memory, SpoolSpace disk) {
         this.memory = memory;
         this.disk = disk;
     }
@@ -81,10 +82,10 @@ final class SeenKeys implements AutoCloseable {
     }
 
     private Slots allocate(long length) {
-        long countedBytes = length <= FREE_LONGS ? 0 : length * Long.BYTES;
-        return length <= MAX_HEAP_LONGS && memory.tryReserve(countedBytes)
-                ? onHeap((int) length, () -> memory.release(countedBytes))
-                : onDisk(countedBytes);
+        Claim claim = memory.claim(Use.SPARE);
+        return length <= MAX_HEAP_LONGS && claim.tryResize(length * Long.BYTES)
+                ? onHeap((int) length, claim::close)
+                : onDisk(length * Long.BYTES);
     }
 
     private static Slots onHeap(int length, Runnable release) {
@@ -101,7 +102,7 @@ final class SeenKeys implements AutoCloseable {
         };
         try (FileChannel file = disk.newFile()) {
             // Writing the zeros meets a full disk here, as an error, and not later as a fault in the mapping.
-            ByteBuffer zeros = ByteBuffer.allocate(FREE_LONGS * Long.BYTES);
+            ByteBuffer zeros = ByteBuffer.allocate(ZEROS_BYTES);
             while (file.position() < bytes) {
                 file.write(zeros.clear());
             }

@@ -8,6 +8,8 @@ import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,20 +21,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Sends a statement's changes to the tablets, and keeps exact account of what was written. */
 final class Sender {
     static final int BATCHES_IN_FLIGHT = 3;
     private static final int MAX_ROUNDS = 1000;
+    private static final int MAX_SORTED_BYTES = 8 << 20;
     private static final long MAX_PAUSE_NANOS = 20_000_000;
 
     /** Decides about the changes whose conditions did not hold. */
     interface Revision {
-        Revision DROP = missed -> List.of();
+        Revision DROP = (_, _) -> {};
 
-        /** The changes to try instead. */
-        List<Change> revise(List<Change> missed);
+        /** Gives the changes to try instead. */
+        void revise(List<Change> missed, Consumer<Change> sink);
     }
 
     private record Flight(List<Change> changes, List<CompletableFuture<WriteResult>> outcomes) {}
@@ -52,10 +54,11 @@ final class Sender {
         this.onWritten = onWritten;
     }
 
-    /** Sends batches until an empty one comes, and returns the number of rows written. */
-    long sendAll(Supplier<List<Change>> batches) {
-        try {
-            for (List<Change> batch = batches.get(); !batch.isEmpty(); batch = batches.get()) {
+    /** Sends all the changes, and returns the number of rows written. It waits for memory before the first, and not after. */
+    long sendAll(Spool changes) {
+        try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
+            context.cancellation().obtain(claim, changes.heapBytes(BATCHES_IN_FLIGHT));
+            for (List<Change> batch = changes.takeBatch(); !batch.isEmpty(); batch = changes.takeBatch()) {
                 flights.add(launch(batch));
                 if (flights.size() == BATCHES_IN_FLIGHT) {
                     settle(flights.remove());
@@ -82,21 +85,25 @@ final class Sender {
 
     /** Reports the written changes in the order in which they were given, even those that had to be tried again. */
     private void settle(Flight first) {
-        Flight flight = first;
         List<Change> done = new ArrayList<>();
+        List<Change> missed = finish(first, done);
         boolean isRevised = false;
-        for (int round = 1; !flight.changes().isEmpty(); round++) {
-            Outcomes outcomes = account(flight);
-            outcomes.requireNoRefusal();
-            done.addAll(outcomes.written());
-            if (outcomes.missed().isEmpty()) {
-                break;
-            }
+        for (int round = 1; !missed.isEmpty(); round++) {
             giveWay(round);
-            List<Change> revised = revision.revise(outcomes.missed());
-            context.services().meters().rowsRetried().increment(revised.size());
-            isRevised |= !revised.isEmpty();
-            flight = launch(revised);
+            try (Spool revised = Spool.of(context)) {
+                revision.revise(missed, revised::add);
+                context.services().meters().rowsRetried().increment((double) revised.count());
+                isRevised |= !revised.isEmpty();
+                missed = new ArrayList<>();
+                for (List<Change> batch = revised.takeBatch(); !batch.isEmpty(); batch = revised.takeBatch()) {
+                    missed.addAll(finish(launch(batch), done));
+                    // Rows that have grown that much meanwhile are not worth their order.
+                    if (done.stream().mapToLong(Change::sizeBytes).sum() > MAX_SORTED_BYTES) {
+                        done.forEach(onWritten);
+                        done.clear();
+                    }
+                }
+            }
         }
         if (isRevised) {
             Map<Key, Integer> places = new HashMap<>();
@@ -104,6 +111,16 @@ final class Sender {
             done.sort(Comparator.comparing(change -> requireNonNull(places.get(change.key()))));
         }
         done.forEach(onWritten);
+    }
+
+    /** Adds the changes that were written, and returns what is needed to revise those that missed. */
+    private List<Change> finish(Flight flight, List<Change> done) {
+        Outcomes outcomes = account(flight);
+        outcomes.requireNoRefusal();
+        done.addAll(outcomes.written());
+        return outcomes.missed().stream()
+                .map(change -> Change.toRead(change.key()).withProposed(change.proposed()))
+                .toList();
     }
 
     private Outcomes account(Flight flight) {

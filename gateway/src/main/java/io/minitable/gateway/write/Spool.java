@@ -8,7 +8,11 @@ import io.minitable.client.Write;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.gateway.statement.SpoolSpace;
+import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -16,9 +20,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Changes that are all added first and then taken in batches, in order unless they are interleaved. Beyond one batch they wait on disk. */
+/** Changes that are all added first and then taken in batches, in order unless they are interleaved. Beyond one batch, or a small one while memory is short, they wait on disk. */
 final class Spool implements AutoCloseable {
     static final int BATCH_ROWS = 4096;
 
@@ -29,22 +34,59 @@ final class Spool implements AutoCloseable {
     private record Spilled(long position, int changes) {}
 
     private final SpoolSpace space;
+    private final Claim claim;
+    private final int batchBytes;
     private final Deque<Spilled> spilled = new ArrayDeque<>();
     private List<Change> newest = new ArrayList<>();
     private int newestBytes;
+    private long newestHeapBytes;
+    private long largestHeapBytes;
+    private long count;
     private long reservedBytes;
     private @Nullable FileChannel file;
 
-    Spool(SpoolSpace space) {
+    Spool(SpoolSpace space, MemoryAccount memory) {
+        this(space, memory, BATCH_BYTES);
+    }
+
+    Spool(SpoolSpace space, MemoryAccount memory, int batchBytes) {
         this.space = space;
+        this.claim = memory.claim(Use.SPARE);
+        this.batchBytes = batchBytes;
+    }
+
+    static Spool of(StatementContext context) {
+        return new Spool(context.services().spools(), context.services().memory());
     }
 
     void add(Change change) {
-        if (newest.size() == BATCH_ROWS || newestBytes >= BATCH_BYTES) {
+        if (newest.size() == BATCH_ROWS || newestBytes >= batchBytes) {
             spill();
         }
         newest.add(change);
         newestBytes += change.sizeBytes();
+        newestHeapBytes += change.heapBytes();
+        largestHeapBytes = Math.max(largestHeapBytes, newestHeapBytes);
+        count++;
+        if (!claim.tryResize(newestHeapBytes)) {
+            spill();
+        }
+    }
+
+    /** How many changes were added. */
+    long count() {
+        return count;
+    }
+
+    /** The most that so many of the batches that are left take on the heap. */
+    long heapBytes(int batches) {
+        return largestHeapBytes * Math.min(batches, spilled.size() + (newest.isEmpty() ? 0 : 1));
+    }
+
+    /** Shows each batch, and keeps them all. */
+    void peekBatches(Consumer<List<Change>> viewer) {
+        spilled.forEach(place -> viewer.accept(readBatch(place)));
+        viewer.accept(newest);
     }
 
     /**
@@ -83,7 +125,7 @@ final class Spool implements AutoCloseable {
             if (file == null) {
                 file = space.newFile();
             }
-            spilled.add(new Spilled(file.position(), newest.size()));
+            spilled.add(new Spilled(file.position(file.size()).position(), newest.size()));
             CodedOutputStream out = CodedOutputStream.newInstance(Channels.newOutputStream(file), BUFFER_BYTES);
             for (Change change : newest) {
                 out.writeEnumNoTag(change.write().kind().getNumber());
@@ -100,6 +142,8 @@ final class Spool implements AutoCloseable {
         }
         newest = new ArrayList<>();
         newestBytes = 0;
+        newestHeapBytes = 0;
+        claim.close();
     }
 
     private List<Change> readBatch(Spilled place) {
@@ -123,6 +167,7 @@ final class Spool implements AutoCloseable {
 
     @Override
     public void close() {
+        claim.close();
         space.release(reservedBytes);
         reservedBytes = 0;
         try {

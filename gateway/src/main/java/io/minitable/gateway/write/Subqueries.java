@@ -6,6 +6,8 @@ import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.digits.LostScales;
@@ -48,11 +50,12 @@ final class Subqueries implements AutoCloseable {
     private final Map<Integer, List<@Nullable Object[]>> commonTables = new HashMap<>();
     private @Nullable BlockSnapshot snapshot;
     private long heldBytes;
-    private long reservedBytes;
+    private final Claim claim;
 
     Subqueries(StatementContext context, BoundWrite write) {
         this.context = context;
         this.write = write;
+        this.claim = context.services().memory().claim(Use.KEPT);
     }
 
     /** The write to run in place of the given one. */
@@ -218,15 +221,13 @@ final class Subqueries implements AutoCloseable {
     private void hold(long bytes) {
         heldBytes += bytes;
         if (heldBytes > FREE_BYTES) {
-            context.services().memory().reserve(bytes, "the results of this write's subqueries");
-            reservedBytes += bytes;
+            claim.require(heldBytes, "the results of this write's subqueries");
         }
     }
 
     @Override
     public void close() {
-        context.services().memory().release(reservedBytes);
-        reservedBytes = 0;
+        claim.close();
         if (snapshot != null) {
             snapshot.close();
         }

@@ -5,6 +5,8 @@ import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,7 +16,7 @@ import java.util.function.Supplier;
 /** Neighbouring statements of a batch, for one table, that are sent together. */
 public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
     public static final int MAX_STATEMENTS = 1_000;
-    static final int MAX_BYTES = 2 << 20;
+    private static final int MAX_BYTES = 2 << 20;
 
     /** The session's part in running a group. */
     public interface Progress {
@@ -29,6 +31,8 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
     final Table table;
     final ReadSize readSize;
     final List<LoneWrite> statements = new ArrayList<>();
+    private final Claim held;
+    private final Claim oldRows;
     private int bytes;
     private int guesses;
 
@@ -36,6 +40,8 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
         this.context = context;
         this.table = table;
         this.readSize = readSize;
+        this.held = context.services().memory().claim(Use.SPARE);
+        this.oldRows = context.services().memory().claim(Use.OLD_ROWS);
     }
 
     /** An empty group, in the order that the session has asked for. */
@@ -47,6 +53,11 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
 
     public final boolean isFull() {
         return statements.size() >= MAX_STATEMENTS || bytes >= MAX_BYTES || guesses >= readSize.rows();
+    }
+
+    /** Whether another change may follow those of so many bytes. The first always may. */
+    final boolean hasRoomAfter(int changeBytes) {
+        return changeBytes == 0 || (changeBytes < MAX_BYTES && held.tryResize(changeBytes));
     }
 
     /** Adds the statement, unless it has to wait until these have been answered. */
@@ -62,19 +73,30 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
     abstract boolean takes(LoneWrite next);
 
     /** Runs some of the first statements, perhaps none, and returns how many. The others have had no effect. */
-    public abstract int run(Progress progress);
+    public final int run(Progress progress) {
+        try (held;
+                oldRows) {
+            return send(progress);
+        }
+    }
 
-    /** For each of the statements, its row if it is a guess and has one. */
+    abstract int send(Progress progress);
+
+    /** For each of some first statements, at least one, its row if it is a guess and has one. */
     final List<Optional<Row>> readAhead(List<LoneWrite> some, Progress progress) {
         List<Key> keys =
                 some.stream().filter(LoneWrite::isGuess).map(LoneWrite::key).toList();
         List<Optional<Row>> read = keys.isEmpty()
                 ? List.of()
-                : progress.await(() -> context.cancellation().await(table.getAll(keys)));
-        readSize.note(read);
+                : progress.await(() -> readSize.read(table, keys, 0, oldRows, context.cancellation()));
         Iterator<Optional<Row>> rows = read.iterator();
         List<Optional<Row>> stored = new ArrayList<>(some.size());
-        some.forEach(statement -> stored.add(statement.isGuess() ? rows.next() : Optional.empty()));
+        for (LoneWrite statement : some) {
+            if (statement.isGuess() && !rows.hasNext()) {
+                break;
+            }
+            stored.add(statement.isGuess() ? rows.next() : Optional.empty());
+        }
         return stored;
     }
 }

@@ -102,7 +102,7 @@ public final class Writes {
         // A row that was read by its key need not be tested for that key.
         var rule = new RowRule(write, byKeys ? picked.residual() : List.of(condition), assignments, List.of());
         var fromRows = new RowChanges(context, context.source(write.table()), rule);
-        try (Spool changes = new Spool(context.services().spools())) {
+        try (Spool changes = Spool.of(context)) {
             if (!byKeys) {
                 rule.scan(context, changes::add);
                 changes.interleave();
@@ -113,7 +113,7 @@ public final class Writes {
                 picked.keys().stream().map(blind.get()).forEach(changes::add);
                 return send(changes, Sender.Revision.DROP);
             }
-            try (Spool toRead = new Spool(context.services().spools())) {
+            try (Spool toRead = Spool.of(context)) {
                 picked.keys().forEach(key -> toRead.add(Change.toRead(key)));
                 return fromRows.readAndSend(toRead, changes, returning::add);
             }
@@ -121,6 +121,9 @@ public final class Writes {
     }
 
     private long send(Spool changes, Sender.Revision revision) {
-        return new Sender(context, context.source(write.table()), revision, returning::add).sendAll(changes::takeBatch);
+        if (changes.count() > 1) {
+            RowGrowth.check(context, write.table(), changes);
+        }
+        return new Sender(context, context.source(write.table()), revision, returning::add).sendAll(changes);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.SqlState;
+import io.minitable.rpc.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ class InParallelTest {
     @ValueSource(ints = {0, 1, 255, 256, 3_000, ROWS - 1})
     void theFirstFailureComesAfterAllTheRowsBeforeItInOrder(int firstBad) {
         InParallel<Integer, Integer> converter = new InParallel<>(
+                new MemoryAccount(1 << 30),
                 row -> {
                     if (row >= firstBad) {
                         throw SqlState.INVALID_PARAMETER_VALUE.error("row " + row);
@@ -39,7 +41,8 @@ class InParallelTest {
     @ParameterizedTest
     @ValueSource(ints = {ROW_BYTES, 1 << 20})
     void holdsOnlyAFewMegabytes(int rowBytes) {
-        InParallel<Integer, Integer> converter = new InParallel<>(row -> row, delivered::add);
+        InParallel<Integer, Integer> converter =
+                new InParallel<>(new MemoryAccount(1 << 30), row -> row, delivered::add);
         for (int added = 1; added <= ROWS; added++) {
             converter.add(added, rowBytes);
             assertThat((long) (added - delivered.size()) * rowBytes).isLessThanOrEqualTo(4 << 20);

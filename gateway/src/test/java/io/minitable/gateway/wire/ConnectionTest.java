@@ -2,6 +2,7 @@ package io.minitable.gateway.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.rpc.memory.MemoryAccount;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -25,7 +26,7 @@ class ConnectionTest {
     @BeforeEach
     void answerAndClose() {
         channel.freezeTime();
-        var memory = new MessageMemory(1 << 20);
+        var memory = new MemoryAccount(1 << 30);
         var connection = new Connection(channel, new FrameDecoder(memory), memory);
         connection.output().commandComplete("INSERT 0 1");
         connection.close();

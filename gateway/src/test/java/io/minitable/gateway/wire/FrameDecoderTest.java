@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -21,11 +23,11 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
 class FrameDecoderTest {
-    private static final int MEMORY_BYTES = 1 << 20;
+    private static final int MEMORY_BYTES = FrameDecoder.MAX_MESSAGE_BYTES;
     private static final byte[] BIND =
             HexFormat.of().parseHex("7000" + "7300" + "00010001" + "0002" + "000000020102" + "ffffffff" + "0000");
 
-    private final MessageMemory memory = new MessageMemory(MEMORY_BYTES);
+    private final MemoryAccount memory = new MemoryAccount(64L * MEMORY_BYTES);
 
     @Property(seed = "1")
     void framesAreTheSameHoweverTheBytesAreCut(
@@ -66,7 +68,7 @@ class FrameDecoderTest {
         }
         channel.finishAndReleaseAll();
         assertThat(stream.refCnt()).isZero();
-        assertThat(memory.freeBytes()).isEqualTo(MEMORY_BYTES);
+        assertThat(memory.usedBytes(Use.LARGE_MESSAGES)).isZero();
     }
 
     @Test
@@ -87,7 +89,7 @@ class FrameDecoderTest {
         second.writeInbound(frame('Q', new byte[MEMORY_BYTES]));
         assertThatThrownBy(() -> frames(second).getFirst().body()).hasMessageContaining("too many large statements");
         slow.finishAndReleaseAll();
-        assertThat(memory.freeBytes()).isEqualTo(MEMORY_BYTES);
+        assertThat(memory.usedBytes(Use.LARGE_MESSAGES)).isZero();
     }
 
     @Test
@@ -96,7 +98,7 @@ class FrameDecoderTest {
         channel.writeInbound(frame(Frame.COPY_DATA, new byte[2 * FrameDecoder.MAX_MESSAGE_BYTES]));
         assertThat(frames(channel).stream().mapToInt(Frame::sizeBytes).sum())
                 .isEqualTo(2 * FrameDecoder.MAX_MESSAGE_BYTES);
-        assertThat(memory.freeBytes()).isEqualTo(MEMORY_BYTES);
+        assertThat(memory.usedBytes(Use.LARGE_MESSAGES)).isZero();
     }
 
     @Test

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
-import io.minitable.gateway.statement.MemoryBudget;
 import io.minitable.gateway.statement.SpoolSpace;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,19 +23,19 @@ class SeenKeysTest {
     @ParameterizedTest
     @ValueSource(ints = {1 << 30, 1 << 20, 0})
     void aRepeatedKeyIsFoundAmongManyWhateverMemoryIsLeft(int memoryBytes) {
-        var memory = new MemoryBudget(memoryBytes, new SimpleMeterRegistry());
+        var memory = new MemoryAccount(4L * memoryBytes);
         var disk = new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry());
         try (SeenKeys keys = new SeenKeys(memory, disk)) {
             assertThat(countNew(keys)).isEqualTo(200_000);
         }
-        assertThat(memory.tryReserve(memoryBytes)).isTrue();
+        assertThat(memory.usedBytes(Use.SPARE) + memory.usedBytes(Use.SMALL)).isZero();
         assertThatNoException().isThrownBy(() -> disk.reserve(1 << 30));
     }
 
     @Test
     void withNeitherMemoryNorDiskItFailsInsteadOfForgetting() {
         var disk = new SpoolSpace(folder, 1 << 20, new SimpleMeterRegistry());
-        try (SeenKeys keys = new SeenKeys(new MemoryBudget(0, new SimpleMeterRegistry()), disk)) {
+        try (SeenKeys keys = new SeenKeys(new MemoryAccount(0), disk)) {
             assertThatThrownBy(() -> countNew(keys)).hasMessageContaining("exceed the gateway's spool");
         }
     }

@@ -11,6 +11,7 @@ import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.protocol.Mutation;
+import io.minitable.rpc.memory.MemoryAccount;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +28,8 @@ class SpoolTest {
         List<Change> changes = IntStream.range(0, 3 * Spool.BATCH_ROWS + 5)
                 .mapToObj(SpoolTest::change)
                 .toList();
-        try (Spool spool = new Spool(new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry()))) {
+        try (Spool spool =
+                new Spool(new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry()), new MemoryAccount(1 << 30))) {
             changes.forEach(spool::add);
             assertThat(Stream.generate(spool::takeBatch)
                             .takeWhile(batch -> !batch.isEmpty())
@@ -44,7 +46,8 @@ class SpoolTest {
                 .mapToObj(SpoolTest::change)
                 .toList();
         List<List<Change>> batches = Lists.partition(changes, Spool.BATCH_ROWS);
-        try (Spool spool = new Spool(new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry()))) {
+        try (Spool spool =
+                new Spool(new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry()), new MemoryAccount(1 << 30))) {
             changes.forEach(spool::add);
 
             spool.interleave();
@@ -59,7 +62,7 @@ class SpoolTest {
     @Test
     void aFullSpoolRefusesAndItsSpaceIsFreeAgainAfterwards() {
         SpoolSpace space = new SpoolSpace(folder, 1 << 20, new SimpleMeterRegistry());
-        try (Spool spool = new Spool(space)) {
+        try (Spool spool = new Spool(space, new MemoryAccount(1 << 30))) {
             assertThatThrownBy(() -> IntStream.range(0, 100_000)
                             .mapToObj(SpoolTest::change)
                             .forEach(spool::add))

@@ -8,6 +8,7 @@ import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.RowBatch;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Namespace;
@@ -53,6 +54,7 @@ final class LoneGateway implements Namespace, AutoCloseable {
     static RowBatch fetch(Plan plan, Function<PartialQuery, RowBatch> shard) {
         var rounds = new Rounds(
                 Rounds.DEFAULT_FEW_ROWS,
+                new MemoryAccount(Runtime.getRuntime().maxMemory()),
                 round -> Feed.of(new Feed.Chunk.Encoded(shard.apply(Fragments.encode(round.fragment())))));
         try (Feed feed = rounds.fetch((Read.Partial) plan.reads().getFirst(), Long.MAX_VALUE)) {
             return ((Feed.Chunk.Encoded) Objects.requireNonNull(feed.next())).batch();

@@ -54,6 +54,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     abstract void onFrame(Frame frame) throws IOException;
 
+    /** Hears that so many more bytes wait to be sent, or with a negative count that they have left or were dropped. */
+    void countUnsent(long bytes) {}
+
     final void write(byte kind, int methodId, long callId, MessageLite message) {
         if (closed) {
             return;
@@ -67,6 +70,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         Frame.write(gathered.getLast(), kind, methodId, callId, message);
         gatheredBytes += size;
+        countUnsent(size);
     }
 
     private void flush() {
@@ -74,7 +78,10 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             List<ByteBuf> buffers = List.copyOf(gathered);
             gathered.clear();
             gatheredBytes = 0;
-            buffers.forEach(channel::write);
+            for (ByteBuf buffer : buffers) {
+                int bytes = buffer.readableBytes();
+                channel.write(buffer).addListener(_ -> countUnsent(-bytes));
+            }
             channel.flush();
         }
     }
@@ -96,6 +103,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         closed = true;
         gathered.forEach(ByteBuf::release);
         gathered.clear();
+        countUnsent(-gatheredBytes);
+        gatheredBytes = 0;
         if (channel != null) {
             channel.close();
         }

@@ -6,29 +6,62 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** The answering end of a connection. */
 final class InboundConnection extends Connection {
     private static final System.Logger LOG = System.getLogger(InboundConnection.class.getName());
 
+    /** A caller gives up on a silent peer much sooner, so one that takes nothing for this long has stopped. */
+    private static final int STALL_SECONDS = 10;
+
+    private static final int HARMLESS_BYTES = 256 << 10;
+
     private final Map<Integer, Service<?, ?>> services;
     private final ThreadLoop ioLoop;
+    private final Claim unsent;
+    private long unsentBytes;
     private long pingedNanos;
 
     /** A method's handler, and the loop that it runs on. */
     record Service<Q extends MessageLite, R extends MessageLite>(
             Method<Q, R> method, ThreadLoop loop, Function<Q, CompletableFuture<R>> handler) {}
 
-    InboundConnection(Map<Integer, Service<?, ?>> services, ThreadLoop ioLoop) {
+    InboundConnection(Map<Integer, Service<?, ?>> services, ThreadLoop ioLoop, MemoryAccount memory) {
+        this.unsent = memory.claim(Use.REPLIES);
         this.services = services;
         this.ioLoop = ioLoop;
         this.pingedNanos = ioLoop.nanoTime();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new IdleStateHandler(true, 0, STALL_SECONDS, 0, TimeUnit.SECONDS));
+    }
+
+    /** The replies that a stopped caller never takes would leave no room for those of others. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event.equals(IdleStateEvent.WRITER_IDLE_STATE_EVENT) && unsentBytes > HARMLESS_BYTES) {
+            close("it takes no answers");
+        }
+    }
+
+    @Override
+    void countUnsent(long bytes) {
+        unsentBytes += bytes;
+        unsent.resize(unsentBytes);
     }
 
     @Override

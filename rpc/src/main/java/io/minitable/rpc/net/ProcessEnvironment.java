@@ -10,6 +10,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -52,6 +53,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
             NodeRef self,
             Settings settings,
             MeterRegistry meters,
+            MemoryAccount memory,
             BiConsumer<String, Throwable> onHalt,
             Switchboard switchboard,
             List<ExecutorService> threads) {}
@@ -82,6 +84,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
             BiConsumer<String, Throwable> onHalt,
             List<EventLoop> ioThreads) {
         List<ExecutorService> threads = new CopyOnWriteArrayList<>(ioThreads);
+        MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory()).reportingTo(meters);
         Switchboard switchboard = new Switchboard(
                 ioThreads.getFirst(),
                 ioThreads.getLast(),
@@ -93,7 +96,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
                 thread -> loopOn(thread, onHalt),
                 credentials(settings).orElse(null),
                 meters);
-        Shared shared = new Shared(self, settings, meters, onHalt, switchboard, threads);
+        Shared shared = new Shared(self, settings, meters, memory, onHalt, switchboard, threads);
         return new ProcessEnvironment(shared, loopOn(ioThreads.getFirst(), onHalt));
     }
 
@@ -132,7 +135,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
     }
 
     public void listen(InetSocketAddress address) {
-        shared.switchboard.listen(address);
+        shared.switchboard.listen(address, shared.memory);
     }
 
     @Override
@@ -190,6 +193,11 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
     @Override
     public Loop loop() {
         return loop;
+    }
+
+    @Override
+    public MemoryAccount memory() {
+        return shared.memory;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.detour.Detours;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.net.InboundConnection.Service;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -76,7 +77,7 @@ final class Switchboard {
                 meters);
     }
 
-    void listen(InetSocketAddress address) {
+    void listen(InetSocketAddress address, MemoryAccount memory) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(ioThread)
                 .channel(Transport.BEST.listener())
@@ -84,7 +85,7 @@ final class Switchboard {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(Connection.pipeline(
                         credentials == null ? null : credentials.forNodeServer(),
-                        () -> new InboundConnection(services, ioLoop)))
+                        () -> new InboundConnection(services, ioLoop, memory)))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {

@@ -62,6 +62,9 @@ final class Answer implements QueryResult {
             }
             ahead.add(row);
             bytes += Rows.bytesOf(row);
+            if (!execution.rowsAhead().tryResize(bytes)) {
+                return;
+            }
         }
     }
 
@@ -147,6 +150,9 @@ final class Answer implements QueryResult {
     @Override
     public @Nullable Object @Nullable [] next() {
         var _ = release();
+        if (ahead.isEmpty()) {
+            execution.rowsAhead().close();
+        }
         var row = ahead.isEmpty() ? compute() : ahead.remove();
         if (row == null) {
             return null;
@@ -161,6 +167,8 @@ final class Answer implements QueryResult {
 
     @Override
     public void close() {
+        ahead.clear();
+        execution.rowsAhead().close();
         execution.close();
     }
 }

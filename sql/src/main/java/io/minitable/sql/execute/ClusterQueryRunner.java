@@ -70,7 +70,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         Settings settings = environment.settings();
         MeterRegistry meters = environment.meters();
         this.cluster = cluster;
-        this.engines = new Engines(directory, settings, meters);
+        this.engines = new Engines(directory, environment.memory(), settings, meters);
         this.watermarks = new WatermarkReader(environment, cluster);
         this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
         Spools spools = engines.spools();
@@ -86,6 +86,11 @@ public final class ClusterQueryRunner implements QueryRunner {
                 .description(
                         "Sample queries started again because no replica of a shard answered, or they took too long in a crowd")
                 .register(meters);
+    }
+
+    /** The most that one row of a result may take. */
+    public int maxRowBytes() {
+        return engines.maxRowBytes();
     }
 
     @Override
@@ -306,7 +311,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
         Fragment folded = constants.fold(read.fragment(), query -> rowOf(query, cancellation));
-        return new Rounds(twoRoundRows, round -> samples.fetch(round, view, cancellation))
+        return new Rounds(twoRoundRows, engines.spools().memory(), round -> samples.fetch(round, view, cancellation))
                 .fetch(
                         read.with(folded),
                         view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));

@@ -7,6 +7,7 @@ import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.EngineValues;
+import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.tree.Relation;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +19,8 @@ public final class ConstantQueries {
 
     /** The values of the first column, until they fill so many bytes. Blocks, and closes the session. */
     public static List<@Nullable Object> values(
-            BoundQuery query, long maxBytes, WorkerSession session, Cancellation cancellation) {
-        try (var execution = new Execution(session, cancellation)) {
+            BoundQuery query, long maxBytes, WorkerSession session, Spools spools, Cancellation cancellation) {
+        try (var execution = new Execution(session, spools, cancellation)) {
             Relation exact = ExactDigits.of(query.relation(), query.variables(), false, Effort.AGGREGATES)
                     .relation();
             Rows rows = execution.start(exact);

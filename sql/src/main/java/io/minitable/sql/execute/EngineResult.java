@@ -1,5 +1,6 @@
 package io.minitable.sql.execute;
 
+import com.google.common.base.Preconditions;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.RowBatches;
@@ -13,6 +14,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,19 +35,23 @@ final class EngineResult implements Rows, AutoCloseable {
     /** Fair, so that the reader takes turns with the thread that spools. It guards the session and the next four. */
     private final Lock lock = new ReentrantLock(true);
 
-    private Spools.@Nullable Spool spool;
+    private final Spools.Spool spool;
     private @Nullable RuntimeException failure;
     private boolean hasMore;
     private boolean isClosed;
-    private Iterator<@Nullable Object[]> rows;
+    private Iterator<@Nullable Object[]> rows = Collections.emptyIterator();
 
-    /** Starts the query, and waits for its first rows. */
-    EngineResult(WorkerSession session, Relation query, String sql) {
+    /** Every page passes through the spool, which counts it, or keeps it on disk until there is room. */
+    EngineResult(WorkerSession session, Relation query, Spools.Spool spool) {
         this.session = session;
         this.holdsMemory = holdsMemory(query);
-        WorkerPage first = session.queryValuePage(sql);
-        this.hasMore = first.getMore();
-        this.rows = RowBatches.values(first.getRows()).iterator();
+        this.spool = spool;
+    }
+
+    /** Starts the query, and waits for its first rows. */
+    EngineResult start(String sql) {
+        keep(session.queryValuePage(sql));
+        return this;
     }
 
     /** A mere series may have no end, and is not worth a spool. */
@@ -67,7 +73,7 @@ final class EngineResult implements Rows, AutoCloseable {
             if (page == null) {
                 return null;
             }
-            rows = RowBatches.values(page).iterator();
+            rows = RowBatches.iterator(page, true);
         }
         return rows.next();
     }
@@ -75,46 +81,50 @@ final class EngineResult implements Rows, AutoCloseable {
     private @Nullable RowBatch nextPage() {
         lock.lock();
         try {
-            if (spool != null && spool.next() instanceof Feed.Chunk.Encoded(RowBatch spooled)) {
+            Preconditions.checkState(!isClosed, "the result is closed");
+            if (spool.isEmpty() && hasMore) {
+                spool.releaseTaken();
+                keep(session.nextValuePage());
+            }
+            if (spool.next() instanceof Feed.Chunk.Encoded(RowBatch spooled)) {
                 return spooled;
             } else if (failure != null) {
                 throw failure;
             }
-            return hasMore ? fetch() : null;
+            return null;
         } finally {
             lock.unlock();
         }
     }
 
-    private RowBatch fetch() {
-        WorkerPage page = session.nextValuePage();
+    private void keep(WorkerPage page) {
+        spool.addWhole(page.getRows());
         hasMore = page.getMore();
-        return page.getRows();
     }
 
     /** Nobody else may use the session after this, until the result is closed. */
-    void spoolIfSlow(Spools spools) {
+    void spoolIfSlow() {
         if (holdsMemory && !isClosed) {
             CompletableFuture.delayedExecutor(PATIENCE.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
                     .execute(() -> {
                         boolean goesOn = true;
                         while (goesOn) {
-                            goesOn = spoolPage(spools);
+                            goesOn = spoolPage();
                         }
                     });
         }
     }
 
     /** Whether to go on. */
-    private boolean spoolPage(Spools spools) {
+    private boolean spoolPage() {
         lock.lock();
         try {
             if (isClosed) {
                 return false;
             }
-            spool = spool == null ? spools.new Spool() : spool;
+
             if (hasMore && spool.mayGrowAhead()) {
-                spool.add(fetch());
+                keep(session.nextValuePage());
                 return true;
             }
         } catch (MinitableException later) {
@@ -138,9 +148,7 @@ final class EngineResult implements Rows, AutoCloseable {
         }
         try {
             isClosed = true;
-            if (spool != null) {
-                spool.close();
-            }
+            spool.close();
         } finally {
             lock.unlock();
         }

@@ -8,6 +8,7 @@ import io.minitable.engine.worker.EngineSetup;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.engine.worker.WorkerSession;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.estimate.Formula;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Spools;
@@ -22,6 +23,7 @@ final class Engines implements AutoCloseable {
 
     private final Spools spools;
     private final EngineWorkers workers;
+    private final int maxRowBytes;
 
     /** Gives a worker the formulas of estimates. */
     public static final class Setup implements EngineSetup {
@@ -31,8 +33,8 @@ final class Engines implements AutoCloseable {
         }
     }
 
-    Engines(Path directory, Settings settings, MeterRegistry meters) {
-        this.spools = new Spools(Folders.create(directory), settings, meters);
+    Engines(Path directory, MemoryAccount memory, Settings settings, MeterRegistry meters) {
+        this.spools = new Spools(Folders.create(directory), memory, settings, meters);
         var options = new WorkerOptions(
                 settings.bytes("gateway.query_memory", 1L << 30),
                 settings.count(
@@ -41,8 +43,13 @@ final class Engines implements AutoCloseable {
                 SPARE_IDLE_LIMIT,
                 true,
                 List.of(Engines.Setup.class));
+        this.maxRowBytes = WorkerOptions.maxPageBytes(options.memoryBytes());
         this.workers =
                 new EngineWorkers(directory.resolve("workers"), options, Thread::startVirtualThread, meters, "gateway");
+    }
+
+    int maxRowBytes() {
+        return maxRowBytes;
     }
 
     Spools spools() {
@@ -55,7 +62,7 @@ final class Engines implements AutoCloseable {
         try {
             return cancellation.interruptibly(
                     session::cancel,
-                    () -> session.isolating(() -> attempt(new Execution(session, cancellation), query)));
+                    () -> session.isolating(() -> attempt(new Execution(session, spools, cancellation), query)));
         } catch (RuntimeException | Error failure) {
             session.close();
             throw failure;
@@ -65,7 +72,7 @@ final class Engines implements AutoCloseable {
     private <T> T attempt(Execution execution, Function<Execution, T> query) {
         try {
             T result = query.apply(execution);
-            execution.handOver(spools);
+            execution.handOver();
             return result;
         } catch (RuntimeException | Error failure) {
             execution.closeFeeds();

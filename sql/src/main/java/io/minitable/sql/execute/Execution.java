@@ -4,6 +4,8 @@ import io.minitable.core.MinitableException;
 import io.minitable.engine.LoneRow;
 import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.RowBatch;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.evaluate.Evaluator;
@@ -31,14 +33,22 @@ final class Execution implements AutoCloseable {
 
     private final WorkerSession session;
     private final Cancellation cancellation;
-    private final Inputs inputs = new Inputs();
+    private final Spools spools;
+    private final Inputs inputs;
+    private final Claim rowsAhead;
+
     private final Map<String, MinitableException> failedReads = new LinkedHashMap<>();
     private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
+
     private boolean usesEngine;
     private boolean readsByKey;
 
-    Execution(WorkerSession session, Cancellation cancellation) {
+    Execution(WorkerSession session, Spools spools, Cancellation cancellation) {
+        this.spools = spools;
+        this.inputs = new Inputs(spools.memory());
+        this.rowsAhead = spools.memory().claim(Use.SPARE);
+
         this.session = session;
         this.cancellation = cancellation;
     }
@@ -46,6 +56,11 @@ final class Execution implements AutoCloseable {
     /** Whether the rows are computed by the engine as they are read. */
     boolean usesEngine() {
         return usesEngine;
+    }
+
+    /** For the rows that are computed before they are asked for. They outlast a run that has ended well. */
+    Claim rowsAhead() {
+        return rowsAhead;
     }
 
     void add(Read read, Feed feed) {
@@ -182,9 +197,18 @@ final class Execution implements AutoCloseable {
 
     private Rows inEngine(Relation query) {
         useEngine();
-        EngineResult started = interruptibly(() -> new EngineResult(session, query, DuckDbSql.query(query)));
+        closeResult();
+        EngineResult started = new EngineResult(session, query, spools.new Spool(cancellation));
         result = started;
+        interruptibly(() -> started.start(DuckDbSql.query(query)));
         return () -> this.<@Nullable Object @Nullable []>interruptibly(started::next);
+    }
+
+    private void closeResult() {
+        if (result != null) {
+            result.close();
+            result = null;
+        }
     }
 
     private <T extends @Nullable Object> T interruptibly(Supplier<T> work) {
@@ -196,9 +220,9 @@ final class Execution implements AutoCloseable {
     }
 
     /** From now on only the last query's rows are read, at the client's pace. */
-    void handOver(Spools spools) {
+    void handOver() {
         if (result != null) {
-            result.spoolIfSlow(spools);
+            result.spoolIfSlow();
         }
     }
 
@@ -206,6 +230,8 @@ final class Execution implements AutoCloseable {
     void closeFeeds() {
         ofOtherHalves.clear();
         failedReads.clear();
+        rowsAhead.close();
+        closeResult();
         inputs.close();
     }
 
@@ -213,9 +239,7 @@ final class Execution implements AutoCloseable {
     public void close() {
         try (session;
                 inputs) {
-            if (result != null) {
-                result.close();
-            }
+            closeResult();
         }
     }
 }

@@ -4,6 +4,9 @@ import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.evaluate.KeyParts;
 import io.minitable.sql.evaluate.Rows;
@@ -20,7 +23,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,15 +38,7 @@ final class Inputs implements AutoCloseable {
     /** What a cell takes on the heap once it is decoded. */
     private static final int HEAP_BYTES_FOR_A_CELL = 48;
 
-    /** A run may always take this much of the heap. */
-    private static final long FREE_BYTES = 5 << 20;
-
-    private static final int KILOBYTE = 1 << 10;
-
-    /** The kilobytes that all runs may hold beyond their free ones: a quarter of the heap. */
-    private static final Semaphore HEAP =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 4 / KILOBYTE, 0, 1 << 30));
-
+    private final Claim claim;
     private final Map<String, Input> inputs = new LinkedHashMap<>();
 
     /** By a read and a number of keys. */
@@ -53,12 +47,16 @@ final class Inputs implements AutoCloseable {
     private long heldCells;
     private long heldBytes;
     private long heldRows;
-    private int reservedKilobytes;
+    private long claimedBytes;
 
     private record Input(Queue<Feed.Chunk> held, Feed rest) {
         Feed.@Nullable Chunk take() {
             return held.isEmpty() ? rest.next() : held.remove();
         }
+    }
+
+    Inputs(MemoryAccount memory) {
+        this.claim = memory.claim(Use.SPARE);
     }
 
     void add(String name, Feed feed) {
@@ -110,12 +108,11 @@ final class Inputs implements AutoCloseable {
 
     /** Whether there is room for the chunks that are held, and for so many cells that are computed from them. */
     synchronized boolean makeRoom(long computedCells) {
-        long bytes = heldBytes + computedCells * HEAP_BYTES_FOR_A_CELL - FREE_BYTES;
-        int lacking = Math.clamp(bytes / KILOBYTE - reservedKilobytes, 0, Integer.MAX_VALUE);
-        if (lacking > 0 && !HEAP.tryAcquire(lacking)) {
+        long bytes = Math.max(claimedBytes, heldBytes + computedCells * HEAP_BYTES_FOR_A_CELL);
+        if (!claim.tryResize(bytes)) {
             return false;
         }
-        reservedKilobytes += lacking;
+        claimedBytes = bytes;
         return true;
     }
 
@@ -169,8 +166,7 @@ final class Inputs implements AutoCloseable {
     }
 
     private static Rows rowsOf(Iterator<Feed.Chunk> chunks) {
-        return Rows.of(Iterators.concat(
-                Iterators.transform(chunks, chunk -> chunk.rows().iterator())));
+        return Rows.of(Iterators.concat(Iterators.transform(chunks, Feed.Chunk::iterator)));
     }
 
     /** Hands over every chunk of every read. */
@@ -199,8 +195,9 @@ final class Inputs implements AutoCloseable {
 
     private synchronized void release() {
         cuts.clear();
-        HEAP.release(reservedKilobytes);
-        reservedKilobytes = 0;
+        claim.close();
+        claimedBytes = 0;
+        heldBytes = 0;
     }
 
     @Override

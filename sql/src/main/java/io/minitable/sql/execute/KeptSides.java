@@ -57,6 +57,7 @@ final class KeptSides {
     KeptSides(long maxBytes, MeterRegistry meters) {
         this.kept = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
+                .softValues()
                 .maximumWeight(maxBytes)
                 .expireAfterAccess(IDLE_LIMIT)
                 .<List<JoinedPlan>, Kept>weigher((_, entry) -> Ints.saturatedCast(KEY_BYTES

@@ -56,9 +56,10 @@ final class PlanReader {
             SourceReader.Reading source,
             Function<Read, Feed> fetcher,
             Cancellation cancellation) {
-        try (var reads = new ReadAhead(plan, fetcher, cancellation)) {
-            Function<Map<String, Broadcast>, Sides> sides = known ->
-                    new Sides(query, maxSideBytes, known, reads::fetch, work -> engines.start(cancellation, work));
+        try (var reads = new ReadAhead(plan, fetcher, cancellation);
+                var room = new SideRoom(maxSideBytes, engines.spools().memory())) {
+            Function<Map<String, Broadcast>, Sides> sides =
+                    known -> new Sides(query, room, known, reads::fetch, work -> engines.start(cancellation, work));
             Map<String, Broadcast> dimensions = plan.sides().isEmpty()
                     ? Map.of()
                     : kept.rows(plan, new Versions(source, fetcher), sides.apply(Map.of())::compute, cancellation);

@@ -23,7 +23,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a broadcast of the rows of a side, and gives up as soon as they are too many. */
-record SideRows(Side side, long maxBytes) {
+record SideRows(Side side, SideRoom room) {
     /** So few rows are sorted, since they get the same name, and find the same caches, only in the same order. */
     private static final int MAX_SORTED_ROWS = 2_000;
 
@@ -130,11 +130,11 @@ record SideRows(Side side, long maxBytes) {
         }
         batches.add(batch(types, unpacked));
         check(true, packedBytes + batches.getLast().getSerializedSize());
-        return Broadcast.of(batches);
+        return room.keep(Broadcast.of(batches));
     }
 
     private void check(boolean hasFewRows, long bytes) {
-        if (!hasFewRows || bytes > maxBytes) {
+        if (!hasFewRows || !room.fits(bytes)) {
             throw new Sides.Unfit("a side of the join is too large to be broadcast");
         }
     }

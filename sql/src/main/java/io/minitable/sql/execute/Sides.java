@@ -33,7 +33,7 @@ import java.util.function.Supplier;
  */
 record Sides(
         PreparedQuery query,
-        long maxBytes,
+        SideRoom room,
         Map<String, Broadcast> known,
         Function<Read, Feed> fetcher,
         Function<Function<Execution, Broadcast>, Broadcast> executions) {
@@ -133,7 +133,7 @@ record Sides(
         if (!side.variants().isEmpty()) {
             execution.fetchOtherHalves();
         }
-        var rows = new SideRows(side, maxBytes);
+        var rows = new SideRows(side, room);
         return side.variants().isEmpty()
                 ? rows.of(execution.start(PreparedQuery.unprobed(finalQuery)))
                 : rows.ofVariants(variant -> execution.query(MergeProjections.apply(variant.apply(finalQuery))));

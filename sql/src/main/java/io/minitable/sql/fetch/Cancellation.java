@@ -2,6 +2,7 @@ package io.minitable.sql.fetch;
 
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.memory.Claim;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends one statement early, for a cancel request or a time limit. Any thread may cancel. */
 public final class Cancellation {
+    private static final Duration LONGEST_WAIT_FOR_MEMORY = Duration.ofMinutes(1);
+
     private final CompletableFuture<MinitableException> reason = new CompletableFuture<>();
     private final Set<Runnable> interrupters = ConcurrentHashMap.newKeySet();
 
@@ -46,6 +49,19 @@ public final class Cancellation {
         return await(CompletableFuture.anyOf(futures.toArray(new CompletableFuture<?>[0]))
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    /** Blocks until the claim holds so many bytes in place of those that it had. Fails with 53000 if that takes too long. */
+    public void obtain(Claim claim, long bytes) {
+        CompletableFuture<Boolean> grant = claim.request(bytes);
+        try {
+            if (!grant.isDone() && !awaitAny(List.of(grant), LONGEST_WAIT_FOR_MEMORY)) {
+                throw claim.overloaded();
+            }
+        } catch (RuntimeException failure) {
+            claim.close();
+            throw failure;
+        }
     }
 
     /** Blocks for this long, or until the statement is cancelled. */

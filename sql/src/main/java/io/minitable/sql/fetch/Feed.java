@@ -7,6 +7,7 @@ import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -31,6 +32,11 @@ public interface Feed extends AutoCloseable {
     /** Some rows, in whichever form they arrived. */
     sealed interface Chunk {
         List<@Nullable Object[]> rows();
+
+        /** The rows, which need not all be decoded at once. */
+        default Iterator<@Nullable Object[]> iterator() {
+            return this instanceof Encoded(RowBatch batch) ? RowBatches.iterator(batch, false) : rows().iterator();
+        }
 
         default int rowCount() {
             return this instanceof Encoded(RowBatch batch) ? batch.getRowCount() : rows().size();

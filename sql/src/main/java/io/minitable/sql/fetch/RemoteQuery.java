@@ -75,18 +75,19 @@ final class RemoteQuery implements AutoCloseable {
 
     /** Collects the pages, up to the last or until there are enough rows. */
     Spools.Spool collect(Spools spools, long enoughRows, Cancellation cancellation) {
-        Spools.Spool spool = spools.new Spool();
+        Spools.Spool spool = spools.new Spool(cancellation);
         try {
             while (true) {
                 QueryPage received = await(cancellation);
                 if (received.getRestarted()) {
                     spool.close();
-                    spool = spools.new Spool();
+                    spool = spools.new Spool(cancellation);
                 }
                 spool.add(received.getRows());
                 if (!received.getMore() || spool.rowCount() >= enoughRows) {
                     return spool;
                 }
+
                 page = timed(server.fetch(id, ++pageNumber));
             }
         } catch (RuntimeException failure) {

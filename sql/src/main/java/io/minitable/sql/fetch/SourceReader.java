@@ -64,7 +64,7 @@ public final class SourceReader {
         this.guard = new ScanGuard(environment, cluster);
         this.snapshots = new Snapshots(environment);
         this.tablets = new TabletFetcher(environment.rpc(), spools, guard, environment.meters());
-        this.rows = new SourceRows(environment.rpc(), guard);
+        this.rows = new SourceRows(environment.rpc(), guard, spools);
     }
 
     /** The reads of one query. The feeds that it has given outlast it. */

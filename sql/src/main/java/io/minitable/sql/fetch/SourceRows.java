@@ -6,8 +6,7 @@ import io.minitable.client.Table;
 import io.minitable.client.TabletCall;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.ScanRequest;
@@ -15,7 +14,10 @@ import io.minitable.protocol.ScanResponse;
 import io.minitable.protocol.StoredRow;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Rpc;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.plan.Read;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,10 @@ final class SourceRows {
 
     private final Rpc rpc;
     private final ScanGuard guard;
+    private final Spools spools;
 
-    SourceRows(Rpc rpc, ScanGuard guard) {
+    SourceRows(Rpc rpc, ScanGuard guard, Spools spools) {
+        this.spools = spools;
         this.rpc = rpc;
         this.guard = guard;
     }
@@ -58,36 +62,44 @@ final class SourceRows {
 
     /** The rows as they are now, if one answer of one tablet has them all. */
     Optional<Feed> fetchAtOnce(Read.Rows read, Table table, Cancellation cancellation) {
-        Optional<List<Row>> rows =
-                read.isPoints() ? getAtOnce(read.ranges(), table, cancellation) : scanAtOnce(read, table, cancellation);
-        return rows.map(all -> {
-            checkSmall(read, all.size());
-            return Feed.of(chunk(read, all.stream()));
-        });
+        try (Claim reply = newReply()) {
+            Optional<List<Row>> rows = read.isPoints()
+                    ? getAtOnce(read.ranges(), table, reply, cancellation)
+                    : scanAtOnce(read, table, reply, cancellation);
+            return rows.map(all -> {
+                checkSmall(read, all.size());
+                return spooled(read, all, cancellation);
+            });
+        }
     }
 
-    private static Optional<List<Row>> getAtOnce(List<KeyRange> points, Table table, Cancellation cancellation) {
+    private Claim newReply() {
+        return spools.memory().claim(Use.FETCHES);
+    }
+
+    private static Optional<List<Row>> getAtOnce(
+            List<KeyRange> points, Table table, Claim reply, Cancellation cancellation) {
         if (points.size() > KEYS_AT_ONCE
                 || (points.size() > 1 && new Cuts(table, points, cancellation).tabletCount() > 1)) {
             return Optional.empty();
         }
         AtomicBoolean hasAll = new AtomicBoolean();
-        CompletableFuture<GetResponse> answer = table.call(new TabletCall<>(
+        IntFunction<CompletableFuture<GetResponse>> answer = maxBytes -> table.call(new TabletCall<>(
                 points.getFirst().start(),
                 TabletMethods.GET,
                 tablet -> {
                     hasAll.set(Messages.range(tablet.getKeys()).encloses(points.getLast()));
                     return get(table.id(), hasAll.get() ? points : points.subList(0, 1))
                             .setTabletId(tablet.getTabletId())
+                            .setMaxBytes(maxBytes)
                             .build();
                 },
                 response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
                 GET_TIMEOUT));
-        return unlessTooLarge(() -> cancellation.await(answer), points.size())
+        return ReplySizes.read(
+                        reply, ReplySizes.SMALL_BYTES, cancellation, bytes -> cancellation.await(answer.apply(bytes)))
                 .filter(_ -> hasAll.get())
-                .map(response -> response.getRowsList().stream()
-                        .map(row -> Row.of(table.schema(), row))
-                        .toList());
+                .map(response -> rowsOf(table.schema(), response.getRowsList()));
     }
 
     private static GetRequest.Builder get(long tableId, List<KeyRange> points) {
@@ -96,25 +108,20 @@ final class SourceRows {
         return request;
     }
 
-    private static Optional<GetResponse> unlessTooLarge(Supplier<GetResponse> lookUp, int keys) {
-        try {
-            return Optional.of(lookUp.get());
-        } catch (MinitableException failure) {
-            if (keys == 1 || !failure.is(SqlState.LIMIT_EXCEEDED)) {
-                throw failure;
-            }
-            return Optional.empty();
-        }
-    }
-
-    private static Optional<List<Row>> scanAtOnce(Read.Rows read, Table table, Cancellation cancellation) {
+    private static Optional<List<Row>> scanAtOnce(Read.Rows read, Table table, Claim reply, Cancellation cancellation) {
         List<KeyRange> ranges = read.ranges();
         if (read.limit() > FIRST_PAGE_ROWS
                 && (ranges.size() > 1 || new Cuts(table, ranges, cancellation).tabletCount() > 1)) {
             return Optional.empty();
         }
-        Table.Page page =
-                cancellation.await(table.scanPage(ranges.getFirst(), (int) Math.min(read.limit(), FIRST_PAGE_ROWS)));
+        int maxRows = (int) Math.min(read.limit(), FIRST_PAGE_ROWS);
+        IntFunction<Table.Page> scan = bytes -> cancellation.await(table.scanPage(ranges.getFirst(), maxRows, bytes));
+        Table.Page small = ReplySizes.read(reply, ReplySizes.SMALL_BYTES, cancellation, scan)
+                .orElseThrow();
+        Table.Page page = small.rows().size() < maxRows && small.rest().isPresent()
+                ? ReplySizes.read(reply, ReplySizes.ROW_BYTES, cancellation, scan)
+                        .orElseThrow()
+                : small;
         return Optional.of(page.rows())
                 .filter(rows -> rows.size() >= read.limit()
                         || (ranges.size() == 1 && page.rest().isEmpty()));
@@ -162,22 +169,34 @@ final class SourceRows {
                         LinkedHashMap::new,
                         Collectors.mapping(Snapshot.Piece::keys, Collectors.toList())))
                 .forEach((tablet, keys) -> Lists.partition(keys, KEYS_A_PART)
-                        .forEach(some -> parts.add(stop -> lookUp(read, tablet, some, stop))));
+                        .forEach(some -> parts.add(stop -> lookUp(read, tablet, some, ReplySizes.SMALL_BYTES, stop))));
         return parts;
     }
 
-    private Feed lookUp(Read.Rows read, PinnedTablet tablet, List<KeyRange> points, Cancellation cancellation) {
-        GetRequest request = get(read.table().id(), points).setPin(tablet.pin()).build();
+    private Feed lookUp(
+            Read.Rows read, PinnedTablet tablet, List<KeyRange> points, int leastBytes, Cancellation cancellation) {
+        GetRequest.Builder request = get(read.table().id(), points).setPin(tablet.pin());
+        try (Claim reply = newReply()) {
+            Optional<GetResponse> response = ReplySizes.read(
+                    reply,
+                    leastBytes,
+                    cancellation,
+                    bytes -> tablet.read(
+                            cancellation,
+                            server -> cancellation.await(rpc.call(
+                                    server,
+                                    TabletMethods.GET,
+                                    request.setMaxBytes(bytes).build(),
+                                    PAGE_TIMEOUT))));
+            if (response.isPresent()) {
+                return spooled(
+                        read, rowsOf(read.table().schema(), response.get().getRowsList()), cancellation);
+            }
+        }
+        Function<List<KeyRange>, Feed> some =
+                keys -> lookUp(read, tablet, keys, ReplySizes.LARGEST_BYTES, cancellation);
         int half = points.size() / 2;
-        return unlessTooLarge(
-                        () -> tablet.read(
-                                cancellation,
-                                server ->
-                                        cancellation.await(rpc.call(server, TabletMethods.GET, request, PAGE_TIMEOUT))),
-                        points.size())
-                .map(response -> feed(read, response.getRowsList()))
-                .orElseGet(() -> lookUp(read, tablet, points.subList(0, half), cancellation)
-                        .then(() -> lookUp(read, tablet, points.subList(half, points.size()), cancellation)));
+        return some.apply(points.subList(0, half)).then(() -> some.apply(points.subList(half, points.size())));
     }
 
     private List<Function<Cancellation, Feed>> scans(Read.Rows read, List<Snapshot.Piece> pieces) {
@@ -186,60 +205,128 @@ final class SourceRows {
                 .toList();
     }
 
+    /** Some rows of a scan, and the keys that are still to be read. */
+    private record Page(Spools.Spool rows, Optional<KeyRange> rest) {}
+
     /** One piece's rows. */
     private final class Pages implements Feed {
         private final Read.Rows read;
         private final Snapshot.Piece piece;
         private final Cancellation cancellation;
-        private @Nullable CompletableFuture<ScanResponse> pending;
+        private @Nullable CompletableFuture<Page> pending;
+        private Feed current = () -> null;
         private long rowCount;
 
         Pages(Read.Rows read, Snapshot.Piece piece, Cancellation cancellation) {
             this.read = read;
             this.piece = piece;
             this.cancellation = cancellation;
-            this.pending = CompletableFuture.completedFuture(page(piece.keys(), FIRST_PAGE_ROWS));
+            this.pending =
+                    CompletableFuture.completedFuture(page(piece.keys(), FIRST_PAGE_ROWS, ReplySizes.SMALL_BYTES));
         }
 
         @Override
         public @Nullable Chunk next() {
-            if (pending == null) {
-                return null;
+            Chunk chunk = current.next();
+            if (chunk != null || pending == null) {
+                return chunk;
             }
-            ScanResponse page = cancellation.await(pending);
-            rowCount += page.getRowsCount();
-            pending = page.hasResumeKey() && rowCount < read.limit()
-                    ? CompletableFuture.supplyAsync(
-                            () -> page(
-                                    new KeyRange(
-                                            Key.from(page.getResumeKey()),
-                                            piece.keys().end()),
-                                    PAGE_ROWS),
-                            Thread::startVirtualThread)
-                    : null;
-            return stored(read, page.getRowsList());
+            current.close();
+            Page page = cancellation.await(pending);
+            current = page.rows;
+            rowCount += page.rows.rowCount();
+            pending = page.rest
+                    .filter(_ -> rowCount < read.limit())
+                    .map(rest -> CompletableFuture.supplyAsync(
+                            () -> page(rest, PAGE_ROWS, ReplySizes.ROW_BYTES), Thread::startVirtualThread))
+                    .orElse(null);
+            return current.next();
         }
 
-        private ScanResponse page(KeyRange keys, int maxRows) {
-            ScanRequest request = ScanRequest.newBuilder()
+        private Page page(KeyRange keys, int maxRows, int leastBytes) {
+            ScanRequest.Builder request = ScanRequest.newBuilder()
                     .setTableId(read.table().id())
                     .setKeys(Messages.of(keys))
                     .setMaxRows((int) Math.min(read.limit() - rowCount, maxRows))
-                    .setPin(piece.tablet().pin())
-                    .build();
-            return piece.tablet()
-                    .read(
-                            cancellation,
-                            server -> cancellation.await(rpc.call(server, TabletMethods.SCAN, request, PAGE_TIMEOUT)));
+                    .setPin(piece.tablet().pin());
+            try (Claim reply = newReply()) {
+                ScanResponse page = ReplySizes.read(
+                                reply,
+                                leastBytes,
+                                cancellation,
+                                bytes -> piece.tablet()
+                                        .read(
+                                                cancellation,
+                                                server -> cancellation.await(rpc.call(
+                                                        server,
+                                                        TabletMethods.SCAN,
+                                                        request.setMaxBytes(bytes)
+                                                                .build(),
+                                                        PAGE_TIMEOUT))))
+                        .orElseThrow();
+                return new Page(
+                        spooled(read, rowsOf(read.table().schema(), page.getRowsList()), cancellation),
+                        Optional.of(page)
+                                .filter(ScanResponse::hasResumeKey)
+                                .map(_ -> new KeyRange(Key.from(page.getResumeKey()), keys.end())));
+            }
+        }
+
+        @Override
+        public void close() {
+            if (pending != null) {
+                var _ = pending.thenAccept(unread -> unread.rows.close());
+                pending = null;
+            }
+            current.close();
         }
     }
 
-    private static Feed feed(Read.Rows read, List<StoredRow> rows) {
-        return Feed.of(stored(read, rows));
+    private static List<Row> rowsOf(TableSchema schema, List<StoredRow> rows) {
+        return rows.stream().map(row -> Row.of(schema, row)).toList();
     }
 
-    private static Feed.Chunk stored(Read.Rows read, List<StoredRow> rows) {
-        return chunk(read, rows.stream().map(row -> Row.of(read.table().schema(), row)));
+    private Spools.Spool spooled(Read.Rows read, List<Row> rows, Cancellation cancellation) {
+        Feed.Chunk chunk = chunk(read, rows.stream());
+        Spools.Spool spool = spools.new Spool(cancellation);
+        try {
+            spool.add(
+                    chunk,
+                    chunk.rows().stream().mapToLong(Rows::bytesOf).sum(),
+                    () -> pieces(rows),
+                    bytes -> chunk(
+                            read,
+                            rowsOf(
+                                    read.table().schema(),
+                                    GetResponse.parseFrom(bytes).getRowsList())
+                                    .stream()));
+            return spool;
+        } catch (RuntimeException failure) {
+            spool.close();
+            throw failure;
+        }
+    }
+
+    private static List<GetResponse> pieces(List<Row> rows) {
+        List<GetResponse> pieces = new ArrayList<>();
+        GetResponse.Builder piece = GetResponse.newBuilder();
+        long bytes = 0;
+        for (Row row : rows) {
+            StoredRow stored = StoredRow.newBuilder()
+                    .setKey(row.key().toByteString())
+                    .setValue(row.value())
+                    .setCommitTimestamp(row.commitTimestamp())
+                    .build();
+            if (bytes > 0 && bytes + stored.getSerializedSize() > Spools.PIECE_BYTES) {
+                pieces.add(piece.build());
+                piece.clear();
+                bytes = 0;
+            }
+            piece.addRows(stored);
+            bytes += stored.getSerializedSize();
+        }
+        pieces.add(piece.build());
+        return pieces;
     }
 
     private static Feed.Chunk chunk(Read.Rows read, Stream<Row> rows) {

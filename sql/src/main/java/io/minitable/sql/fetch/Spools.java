@@ -1,11 +1,17 @@
 package io.minitable.sql.fetch;
 
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -14,21 +20,28 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The space in which a gateway holds servers' answers until they are complete. */
 public final class Spools {
     private static final int AHEAD_SHARE = 8;
 
+    /** Rows come back from the disk in pieces of this size, or of one row, so that a reader who pauses holds little. */
+    static final int PIECE_BYTES = 32 << 10;
+
     private final Path directory;
+    private final MemoryAccount memory;
     private final long maxMemoryBytes;
     private final long maxDiskBytes;
     private final AtomicLong memoryBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
 
-    public Spools(Path directory, Settings settings, MeterRegistry meters) {
+    public Spools(Path directory, MemoryAccount memory, Settings settings, MeterRegistry meters) {
         this.directory = directory;
+        this.memory = memory;
         this.maxMemoryBytes = settings.orZero().bytes("gateway.spool_memory", 64L << 20);
         this.maxDiskBytes = settings.bytes("gateway.spool_disk", 16L << 30);
         Gauge.builder("minitable.gateway.spool.memory.bytes", memoryBytes::get)
@@ -39,14 +52,41 @@ public final class Spools {
                 .register(meters);
     }
 
-    /** One server's pages. They stay in memory while there is room, and then go to a file that has no name. */
+    public MemoryAccount memory() {
+        return memory;
+    }
+
+    /** Turns what was written to the disk back into rows. */
+    interface Decoder {
+        Feed.Chunk decode(byte[] bytes) throws IOException;
+    }
+
+    private record InMemory(Feed.Chunk chunk, long heapBytes, int limitedBytes) {}
+
+    private record OnDisk(int bytes, Decoder decoder) {}
+
+    /**
+     * Rows that wait for their reader. They stay in memory while there is room, and then go to a file that has no name. A chunk
+     * is counted until the next is taken.
+     */
     public final class Spool implements Feed {
-        private final Deque<RowBatch> inMemory = new ArrayDeque<>();
-        private final Deque<Integer> sizesOnDisk = new ArrayDeque<>();
+        private final Deque<InMemory> inMemory = new ArrayDeque<>();
+        private final Deque<OnDisk> onDisk = new ArrayDeque<>();
+        private final Claim held = memory.claim(Use.SPARE);
+        private final Claim readBack = memory.claim(Use.OPEN_ROWS);
+        private final Cancellation cancellation;
+        private long heldBytes;
+        private long takenBytes;
+        private int takenLimitedBytes;
         private @Nullable FileChannel file;
         private long readPosition;
         private long fileBytes;
         private long rowCount;
+
+        /** The cancellation ends a wait for the memory that a large row takes when it is read back. */
+        public Spool(Cancellation cancellation) {
+            this.cancellation = cancellation;
+        }
 
         long rowCount() {
             return rowCount;
@@ -57,31 +97,75 @@ public final class Spools {
             return fileBytes < maxDiskBytes / AHEAD_SHARE && diskBytes.get() < maxDiskBytes / 2;
         }
 
+        /** Adds a server's page. */
         public void add(RowBatch batch) {
-            rowCount += batch.getRowCount();
             int size = batch.getSerializedSize();
-            if (file == null && reserve(memoryBytes, size, maxMemoryBytes)) {
-                inMemory.add(batch);
-                return;
+            add(
+                    new InMemory(new Chunk.Encoded(batch), size, size),
+                    () -> RowBatches.cut(batch, PIECE_BYTES),
+                    Spools::batchOf);
+        }
+
+        /** Adds an engine's page, which is never cut. Only those that lie behind another count as spool memory. */
+        public void addWhole(RowBatch batch) {
+            int size = batch.getSerializedSize();
+            add(
+                    new InMemory(new Chunk.Encoded(batch), size, isEmpty() ? 0 : size),
+                    () -> List.of(batch),
+                    Spools::batchOf);
+        }
+
+        /** Adds rows that are decoded already, or if there is no room for them, the pieces from which they can be again. */
+        void add(Chunk chunk, long heapBytes, Supplier<List<? extends MessageLite>> pieces, Decoder decoder) {
+            add(new InMemory(chunk, heapBytes, 0), pieces, decoder);
+        }
+
+        private void add(InMemory rows, Supplier<List<? extends MessageLite>> pieces, Decoder decoder) {
+            rowCount += rows.chunk.rowCount();
+            if (onDisk.isEmpty()
+                    && held.tryResize(heldBytes + rows.heapBytes)
+                    && reserve(memoryBytes, rows.limitedBytes, maxMemoryBytes)) {
+                heldBytes += rows.heapBytes;
+                inMemory.add(rows);
+            } else {
+                held.resize(heldBytes);
+                pieces.get().forEach(piece -> write(piece, decoder));
             }
+        }
+
+        private void write(MessageLite piece, Decoder decoder) {
+            if (onDisk.isEmpty()) {
+                rewind();
+            }
+            int size = piece.getSerializedSize();
             if (!reserve(diskBytes, size, maxDiskBytes)) {
                 throw SqlState.LIMIT_EXCEEDED.error(
                         "the rows that queries have brought to this gateway exceed " + (maxDiskBytes >> 20) + " MB",
                         "Filter or aggregate more, use a smaller sample, or raise gateway.spool_disk.");
             }
             fileBytes += size;
-            sizesOnDisk.add(size);
+            onDisk.add(new OnDisk(size, decoder));
             try {
-                batch.writeTo(Channels.newOutputStream(openFile().position(fileBytes - size)));
+                piece.writeTo(Channels.newOutputStream(openFile().position(fileBytes - size)));
             } catch (IOException failure) {
                 throw failed(failure);
             }
         }
 
+        private void rewind() {
+            diskBytes.addAndGet(-fileBytes);
+            fileBytes = 0;
+            readPosition = 0;
+        }
+
+        public boolean isEmpty() {
+            return inMemory.isEmpty() && onDisk.isEmpty();
+        }
+
         private FileChannel openFile() throws IOException {
             if (file == null) {
                 file = FileChannel.open(
-                        Files.createTempFile(directory, "spool", null),
+                        Files.createTempFile(Files.createDirectories(directory), "spool", null),
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE);
@@ -91,32 +175,48 @@ public final class Spools {
 
         @Override
         public @Nullable Chunk next() {
-            RowBatch held = inMemory.poll();
-            if (held != null) {
-                memoryBytes.addAndGet(-held.getSerializedSize());
-                return new Chunk.Encoded(held);
+            releaseTaken();
+            InMemory rows = inMemory.poll();
+            if (rows != null) {
+                takenBytes = rows.heapBytes;
+                takenLimitedBytes = rows.limitedBytes;
+                return rows.chunk;
             }
-            if (sizesOnDisk.isEmpty()) {
+            if (onDisk.isEmpty()) {
                 return null;
             }
+            cancellation.obtain(readBack, onDisk.element().bytes * 3L / 2);
+            OnDisk piece = onDisk.remove();
             try {
-                byte[] bytes = Channels.newInputStream(openFile().position(readPosition))
-                        .readNBytes(sizesOnDisk.remove());
+                byte[] bytes = new byte[piece.bytes];
+                ByteStreams.readFully(Channels.newInputStream(openFile().position(readPosition)), bytes);
                 readPosition += bytes.length;
-                return new Chunk.Encoded(RowBatch.parseFrom(bytes));
+                return piece.decoder.decode(bytes);
             } catch (IOException failure) {
                 throw failed(failure);
             }
         }
 
+        /** Stops counting the chunk that was taken last. */
+        public void releaseTaken() {
+            heldBytes -= takenBytes;
+            memoryBytes.addAndGet(-takenLimitedBytes);
+            takenBytes = 0;
+            takenLimitedBytes = 0;
+            held.resize(heldBytes);
+            readBack.close();
+        }
+
         @Override
         public void close() {
+            releaseTaken();
             memoryBytes.addAndGet(
-                    -inMemory.stream().mapToLong(RowBatch::getSerializedSize).sum());
+                    -inMemory.stream().mapToLong(InMemory::limitedBytes).sum());
             inMemory.clear();
-            sizesOnDisk.clear();
-            diskBytes.addAndGet(-fileBytes);
-            fileBytes = 0;
+            onDisk.clear();
+            heldBytes = 0;
+            held.close();
+            rewind();
             try {
                 if (file != null) {
                     file.close();
@@ -125,6 +225,10 @@ public final class Spools {
                 throw failed(failure);
             }
         }
+    }
+
+    private static Feed.Chunk batchOf(byte[] bytes) throws IOException {
+        return new Feed.Chunk.Encoded(RowBatch.parseFrom(bytes));
     }
 
     private static boolean reserve(AtomicLong used, int bytes, long limit) {

@@ -3,6 +3,7 @@ package io.minitable.sql.gather;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.RowBatches;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fragment.Fragment;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param fewRows so many rows of a result cost less to send than another round does
  * @param shards runs a read once on all the shards
  */
-public record Rounds(int fewRows, Function<Read.Partial, Feed> shards) {
+public record Rounds(int fewRows, MemoryAccount memory, Function<Read.Partial, Feed> shards) {
     /** The default of {@code gateway.two_round_rows}. */
     public static final int DEFAULT_FEW_ROWS = 20_000;
 
@@ -104,7 +105,7 @@ public record Rounds(int fewRows, Function<Read.Partial, Feed> shards) {
                 .flatMap(leaders -> leaders.rank() instanceof Rank.Distinct rank
                         ? byDistinctCount(fragment, wanted, leaders, rank, ask)
                         : choose(plain, leaders, ask));
-        try (var summarizer = new Summarizer(fragment, wanted, ask)) {
+        try (var summarizer = new Summarizer(fragment, wanted, memory, ask)) {
             return summarizer.fetch(chosen.filter(some -> !some.areAll()), few);
         }
     }
@@ -129,7 +130,7 @@ public record Rounds(int fewRows, Function<Read.Partial, Feed> shards) {
                         .toList(),
                 false);
         double bar;
-        try (var summarizer = new Summarizer(fragment, wanted, ask);
+        try (var summarizer = new Summarizer(fragment, wanted, memory, ask);
                 Feed _ = summarizer.fetch(Optional.of(tried), OptionalInt.of(fewRows))) {
             bar = Round.reachedBy(leaders.count(), summarizer.distinctEstimates(rank));
         }

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.protocol.RowBatch;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.evaluate.Cores;
 import io.minitable.sql.evaluate.KeyParts;
 import io.minitable.sql.evaluate.Rows;
@@ -71,6 +74,7 @@ final class Summarizer implements AutoCloseable {
     private final List<SqlType> types;
     private final List<Part> parts = new ArrayList<>();
     private Map<Integer, QuantileSearch> searches = Map.of();
+    private final Claim claim;
     private long reservedBytes;
     private boolean hasTurn;
 
@@ -136,7 +140,8 @@ final class Summarizer implements AutoCloseable {
         }
     }
 
-    Summarizer(Fragment fragment, Gathering.Summarized wanted, Function<Fragment, Feed> shards) {
+    Summarizer(Fragment fragment, Gathering.Summarized wanted, MemoryAccount memory, Function<Fragment, Feed> shards) {
+        this.claim = memory.claim(Use.SPARE);
         this.wanted = wanted;
         this.shards = shards;
         List<PartialAggregate> aggregates = fragment.aggregates();
@@ -322,13 +327,14 @@ final class Summarizer implements AutoCloseable {
         if (reservedBytes > LARGE_BYTES && !hasTurn) {
             hasTurn = Uninterruptibles.tryAcquireUninterruptibly(LARGE_READS, PATIENCE);
         }
-        if (reservedBytes > (hasTurn ? MAX_BYTES : LARGE_BYTES)) {
+        if (reservedBytes > (hasTurn ? MAX_BYTES : LARGE_BYTES) || !claim.tryResize(reservedBytes)) {
             throw ValueCounts.tooLarge();
         }
     }
 
     @Override
     public void close() {
+        claim.close();
         if (hasTurn) {
             LARGE_READS.release();
         }

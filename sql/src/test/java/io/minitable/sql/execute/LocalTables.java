@@ -9,6 +9,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.core.Settings;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
@@ -20,6 +21,7 @@ import io.minitable.protocol.TailRow;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.FixedNamespace;
@@ -32,6 +34,7 @@ import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.fetch.Feed;
+import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.gather.Rounds;
@@ -73,6 +76,8 @@ import org.jspecify.annotations.Nullable;
 final class LocalTables implements AutoCloseable {
     private final Engine engine;
     private final EngineWorkers workers;
+    private final MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory());
+    private final Spools spools;
     private final Map<String, Stored> tables = new LinkedHashMap<>();
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
     private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
@@ -86,6 +91,7 @@ final class LocalTables implements AutoCloseable {
     private record Stored(Table.Stored table, TreeMap<Key, List<@Nullable Object>> rows) {}
 
     LocalTables(Path directory) {
+        spools = new Spools(directory, memory, Settings.defaults(), new SimpleMeterRegistry());
         engine = Engine.open(directory, 512L << 20, 2);
         workers = new EngineWorkers(
                 directory.resolve("workers"),
@@ -145,7 +151,7 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<@Nullable Object[]> runLocally(Plan plan) {
-        return Surveyor.run(plan, new Execution(workers.session(), new Cancellation()));
+        return Surveyor.run(plan, new Execution(workers.session(), spools, new Cancellation()));
     }
 
     Map<StoredColumn, ColumnTail> tails(PreparedQuery query) {
@@ -201,10 +207,10 @@ final class LocalTables implements AutoCloseable {
         rowsShipped = 0;
         var sides = new Sides(
                 query,
-                maxSideBytes,
+                new SideRoom(maxSideBytes, new MemoryAccount(Long.MAX_VALUE)),
                 Map.of(),
                 read -> feed(read, parts),
-                work -> work.apply(new Execution(workers.session(), new Cancellation())));
+                work -> work.apply(new Execution(workers.session(), spools, new Cancellation())));
         return execute(
                 query,
                 execution -> Sides.feedEither(execution, joined, plain, plan -> {
@@ -270,7 +276,7 @@ final class LocalTables implements AutoCloseable {
 
     private List<List<@Nullable Object>> execute(PreparedQuery query, Function<Execution, Relation> feeding) {
         var cancellation = new Cancellation();
-        try (var execution = new Execution(workers.session(), cancellation)) {
+        try (var execution = new Execution(workers.session(), spools, cancellation)) {
             Relation finalQuery = feeding.apply(execution);
             lastExecution = execution;
             if (isEngineOnly) {
@@ -302,7 +308,8 @@ final class LocalTables implements AutoCloseable {
                                 .toList(),
                         rows));
             }
-            case Read.Partial partial -> new Rounds(0, round -> partial(round, parts)).fetch(partial, Long.MAX_VALUE);
+            case Read.Partial partial ->
+                new Rounds(0, memory, round -> partial(round, parts)).fetch(partial, Long.MAX_VALUE);
         };
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.gather.Rounds;
@@ -84,7 +85,7 @@ class MergedStatesTest extends OnCrawlTables {
         long[] many = new long[7_000_000];
         Plan plan =
                 tables.prepare("SELECT count(DISTINCT host) FROM docs", "50%").plan(1L);
-        var rounds = new Rounds(0, _ -> {
+        var rounds = new Rounds(0, new MemoryAccount(Runtime.getRuntime().maxMemory()), _ -> {
             throw new AssertionError(
                     ValueCounts.encode(many, false, many, 0, many.length).length + " bytes were encoded");
         });

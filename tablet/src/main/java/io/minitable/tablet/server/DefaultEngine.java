@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.minitable.core.SqlState;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.rpc.Environment;
@@ -8,6 +9,7 @@ import io.minitable.rpc.Worker;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.execute.ConstantQueries;
 import io.minitable.sql.fetch.Cancellation;
+import io.minitable.sql.fetch.Spools;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,8 @@ public interface DefaultEngine {
 
     static DefaultEngine in(EngineWorkers workers, Environment environment) {
         Worker threads = environment.newWorker("tablet-defaults", 2);
+        var spools = new Spools(
+                workers.folder(), environment.memory(), environment.settings(), new CompositeMeterRegistry());
         return query -> {
             var cancellation = new Cancellation();
             Loop.Timer limit = environment
@@ -33,7 +37,7 @@ public interface DefaultEngine {
                             TIME_LIMIT,
                             () -> cancellation.cancel(SqlState.QUERY_CANCELED.error("the default takes too long")));
             return threads.<List<@Nullable Object>>call(() -> ConstantQueries.values(
-                            query, WriteService.MAX_REQUEST_BYTES, workers.session(), cancellation))
+                            query, WriteService.MAX_REQUEST_BYTES, workers.session(), spools, cancellation))
                     .whenComplete((_, _) -> limit.cancel());
         };
     }

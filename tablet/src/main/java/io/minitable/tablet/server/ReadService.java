@@ -19,6 +19,9 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
@@ -40,6 +43,12 @@ public final class ReadService {
     private static final int PAGE_BYTES = 1 << 20;
     private static final int MAX_GET_BYTES = Rpc.MAX_MESSAGE_BYTES / 2;
     private static final int THREADS = 2;
+
+    /** Replies up to this size have room of their own, so that large ones cannot crowd them out. */
+    private static final int SMALL_REPLY_BYTES = 64 << 10;
+
+    private static final int SMALL_REPLIES_ROOM_BYTES = 32 << 20;
+
     private static final int MAX_READS_OFF_LOOP = 256;
     private static final int MAX_READS_LOADING = 16_384;
 
@@ -60,7 +69,7 @@ public final class ReadService {
 
     public void serve() {
         environment.rpc().serve(TabletMethods.GET, this::get);
-        environment.rpc().serve(TabletMethods.SCAN, this::scan);
+        environment.rpc().serve(TabletMethods.SCAN, request -> replying(reply -> scan(request, reply)));
         environment.rpc().serve(TabletMethods.VERSION, this::version);
     }
 
@@ -79,8 +88,13 @@ public final class ReadService {
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(GetResponse.getDefaultInstance());
         }
+        return replying(reply -> get(request, keys, reply));
+    }
+
+    private CompletableFuture<GetResponse> get(GetRequest request, List<Key> keys, Claim reply) {
+        Function<Function<Key, @Nullable StoredRow>, GetResponse> rows = lookUp -> rows(request, keys, lookUp, reply);
         if (request.hasPin()) {
-            return pinned(request.getPin(), Redirects.around(keys), view -> rows(keys, view::get));
+            return pinned(request.getPin(), Redirects.around(keys), view -> rows.apply(view::get));
         }
         boolean few = keys.size() <= MAX_KEYS_ON_LOOP;
         return read(
@@ -89,58 +103,85 @@ public final class ReadService {
                 Redirects.around(keys),
                 few ? keys : List.of(),
                 replica -> few
-                        ? CompletableFuture.completedFuture(rows(keys, replica.tablet()::get))
-                        : offLoop(replica::view, view -> rows(keys, view::get)),
+                        ? CompletableFuture.completedFuture(rows.apply(replica.tablet()::get))
+                        : offLoop(replica::view, view -> rows.apply(view::get)),
                 redirect -> GetResponse.newBuilder().setRedirect(redirect).build());
     }
 
-    private static GetResponse rows(List<Key> keys, Function<Key, @Nullable StoredRow> lookUp) {
+    private GetResponse rows(
+            GetRequest request, List<Key> keys, Function<Key, @Nullable StoredRow> lookUp, Claim reply) {
+        int maxBytes = limit(request.getMaxBytes());
         GetResponse.Builder response = GetResponse.newBuilder();
         long bytes = 0;
         for (Key key : keys) {
             StoredRow row = lookUp.apply(key);
-            if (row != null) {
+            if (row != null && row.value().length >= request.getMinValueBytes()) {
                 bytes += size(row);
-                if (bytes > MAX_GET_BYTES) {
-                    throw SqlState.LIMIT_EXCEEDED.error(
-                            "the rows take more than " + MAX_GET_BYTES + " bytes", "Ask for fewer keys at once.");
-                }
+                makeRoom(reply, bytes, maxBytes);
                 response.addRows(row.toMessage());
             }
         }
         return response.build();
     }
 
-    private CompletableFuture<ScanResponse> scan(ScanRequest request) {
+    private CompletableFuture<ScanResponse> scan(ScanRequest request, Claim reply) {
         KeyRange keys = Messages.range(request.getKeys());
-        int maxRows = request.getMaxRows() > 0 ? request.getMaxRows() : Integer.MAX_VALUE;
         if (request.hasPin()) {
-            return pinned(request.getPin(), keys, view -> page(view, keys, maxRows));
+            return pinned(request.getPin(), keys, view -> page(view, request, reply));
         }
         return read(
                 request.getTableId(),
                 request.getTabletId(),
                 KeyRange.only(keys.start()),
                 List.of(),
-                replica -> offLoop(replica::view, view -> page(view, keys, maxRows)),
+                replica -> offLoop(replica::view, view -> page(view, request, reply)),
                 redirect -> ScanResponse.newBuilder().setRedirect(redirect).build());
     }
 
-    private static ScanResponse page(TabletView tablet, KeyRange keys, int maxRows) {
+    private ScanResponse page(TabletView tablet, ScanRequest request, Claim reply) {
+        KeyRange keys = Messages.range(request.getKeys());
+        int maxRows = request.getMaxRows() > 0 ? request.getMaxRows() : Integer.MAX_VALUE;
+        int maxBytes = limit(request.getMaxBytes());
         ScanResponse.Builder page = ScanResponse.newBuilder();
         long bytes = 0;
         try (RowCursor rows = tablet.rows(keys.intersection(tablet.range()).orElseThrow(), HashBand.ALL)) {
             for (StoredRow row = rows.next(); row != null; row = rows.next()) {
-                if (page.getRowsCount() == maxRows || bytes >= PAGE_BYTES) {
+                if (page.getRowsCount() == maxRows
+                        || bytes >= PAGE_BYTES
+                        || (bytes > 0 && bytes + size(row) > maxBytes)) {
                     return page.setResumeKey(row.key().toByteString()).build();
                 }
-                page.addRows(row.toMessage());
                 bytes += size(row);
+                makeRoom(reply, bytes, maxBytes);
+                page.addRows(row.toMessage());
             }
         }
         keys.after(tablet.range())
                 .ifPresent(rest -> page.setResumeKey(rest.start().toByteString()));
         return page.build();
+    }
+
+    private static int limit(int askedBytes) {
+        return askedBytes > 0 ? Math.min(askedBytes, MAX_GET_BYTES) : MAX_GET_BYTES;
+    }
+
+    /** Counts a reply while it is made. From then on the transport does, until it is sent. */
+    private <R> CompletableFuture<R> replying(Function<Claim, CompletableFuture<R>> reader) {
+        Claim reply = environment.memory().claim(Use.REPLIES);
+        return CompletableFuture.completedFuture(reply).thenCompose(reader).whenComplete((_, _) -> reply.close());
+    }
+
+    private void makeRoom(Claim reply, long bytes, int maxBytes) {
+        if (bytes > maxBytes) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "the rows take more than " + maxBytes + " bytes", "Ask for fewer keys at once.");
+        }
+        MemoryAccount memory = environment.memory();
+        if (!reply.tryResize(bytes)
+                && (bytes > SMALL_REPLY_BYTES
+                        || memory.usedBytes(Use.REPLIES) > memory.limitBytes(Use.REPLIES) + SMALL_REPLIES_ROOM_BYTES)) {
+            throw tooManyReads();
+        }
     }
 
     private <R> CompletableFuture<R> read(

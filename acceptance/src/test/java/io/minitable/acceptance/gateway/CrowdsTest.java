@@ -1,0 +1,193 @@
+package io.minitable.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.minitable.acceptance.TestCluster;
+import io.minitable.node.local.LocalNode;
+import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many sessions, or large rows, against the heaps of a local cluster. After each, every node lives and has its memory back. */
+class CrowdsTest {
+    private static TestCluster cluster;
+
+    private final List<Sql> sessions = new ArrayList<>();
+
+    private interface Work {
+        String run(Sql session, int number) throws SQLException;
+    }
+
+    @BeforeAll
+    static void start() throws SQLException {
+        cluster = TestCluster.start(3, 2, Map.of());
+        cluster.execute(
+                "CREATE TABLE docs (id integer PRIMARY KEY, lang text, hits integer)",
+                "INSERT INTO docs SELECT i, 'l' || i % 50, i % 1000 FROM generate_series(1, 100000) i",
+                "CREATE TABLE pages (id integer PRIMARY KEY, status integer, body text)",
+                "INSERT INTO pages SELECT i, 200, '%s' FROM generate_series(1, 30) i".formatted("x".repeat(900_000)));
+        cluster.createSamples("docs", "100%");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void allMemoryIsGivenBack() throws SQLException, IOException {
+        for (Sql session : sessions) {
+            session.close();
+        }
+        List<LocalNode> ended = cluster.local().nodes().stream()
+                .filter(node -> node.process().isEmpty())
+                .toList();
+        cluster.restart();
+        assertThat(ended).extracting(LocalNode::name).as("nodes that ended").isEmpty();
+        await().atMost(TestCluster.PATIENCE)
+                .untilAsserted(() -> assertThat(cluster.local().nodes())
+                        .allSatisfy(node -> assertThat(TestCluster.metric(node, "minitable_memory_used_bytes"))
+                                .as(node.name())
+                                .isZero()));
+    }
+
+    private Sql connect(String database) throws SQLException {
+        sessions.add(new Sql(cluster.connect(0, database)));
+        return sessions.getLast();
+    }
+
+    /** What each session gets, which may be a SQLSTATE. They stay open. */
+    private List<String> together(int count, String database, Work work) throws SQLException {
+        while (sessions.size() < count) {
+            connect(database);
+        }
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            return IntStream.range(0, count)
+                    .mapToObj(number -> CompletableFuture.supplyAsync(() -> outcome(work, number), threads))
+                    .toList()
+                    .stream()
+                    .map(CompletableFuture::join)
+                    .toList();
+        }
+    }
+
+    private String outcome(Work work, int number) {
+        try {
+            return work.run(sessions.get(number), number);
+        } catch (SQLException failure) {
+            return failure.getSQLState();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"minitable@100pct", "minitable"})
+    void threeHundredAnalystsPageAtOnce(String database) throws SQLException {
+        assertThat(together(300, database, (session, _) -> {
+                    session.run("BEGIN; DECLARE page CURSOR FOR SELECT * FROM docs");
+                    return session.rows("FETCH 100 FROM page").split(" ", -1).length + " rows";
+                }))
+                .containsOnly("100 rows");
+
+        assertThat(together(
+                        3,
+                        database,
+                        (session, _) ->
+                                Stream.of(session.rows("FETCH ALL FROM page").split(" ", -1))
+                                                .distinct()
+                                                .count() + " rows"))
+                .containsOnly("99900 rows");
+    }
+
+    @Test
+    void manyLookUpLargeRows() throws SQLException {
+        String keys = IntStream.rangeClosed(1, 30).mapToObj(Integer::toString).collect(Collectors.joining(","));
+
+        assertThat(together(
+                        150,
+                        "minitable",
+                        (session, _) -> session.rows("SELECT sum(status) FROM pages WHERE id IN (" + keys + ")")))
+                .contains("6000")
+                .isSubsetOf("6000", "53000");
+    }
+
+    /** The last row repeats a key, so that each statement is held whole and none takes the time to be written. */
+    @Test
+    void hundredsSendMiddlingStatements() throws SQLException {
+        cluster.execute("CREATE TABLE hits (id integer PRIMARY KEY, a integer, b integer, c integer)");
+        String insert = IntStream.rangeClosed(0, 16_000)
+                .mapToObj(row -> "(" + row % 16_000 + ",1,2,3)")
+                .collect(Collectors.joining(",", "INSERT INTO hits VALUES ", ""));
+
+        assertThat(together(800, "minitable", (session, _) -> session.run(insert) + " rows"))
+                .contains("23505")
+                .isSubsetOf("23505", "53000", "57014");
+        assertThat(cluster.value("SELECT count(*) FROM hits")).isEqualTo("0");
+    }
+
+    @Test
+    void anUpdateByKeysTakesItsNewRowsOneAtATime() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE notes (id integer PRIMARY KEY, body text, other text)",
+                "INSERT INTO notes SELECT i, 'a', CASE i WHEN 100 THEN '%s' END FROM generate_series(1, 4000) i"
+                        .formatted("x".repeat(200_000)));
+        try (PreparedStatement update =
+                connect("minitable").prepare("UPDATE notes SET body = body || ? WHERE id = ANY(?)")) {
+            String addition = "x".repeat(900_000);
+
+            Sql.fails(
+                    "54000",
+                    () -> Sql.update(
+                            update, addition, IntStream.rangeClosed(1, 4000).toArray()));
+            assertThat(Sql.update(update, addition, IntStream.rangeClosed(1, 10).toArray()))
+                    .isEqualTo(10);
+        }
+        assertThat(cluster.value("SELECT count(*) FROM notes WHERE body <> 'a'"))
+                .isEqualTo("10");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT %s FROM pages WHERE id = 1|54000",
+                "COPY (SELECT %s FROM pages WHERE id = 1) TO STDOUT|54000",
+                "COPY (SELECT %s FROM pages WHERE id = 1) TO STDOUT (FORMAT binary)|54000",
+                "UPDATE pages SET status = 200 WHERE id = 1 RETURNING %s|40003"
+            })
+    void aRowThatRepeatsALargeValueIsRefused(String statement, String state) throws IOException {
+        try (Wire session = new Wire(cluster)) {
+            session.send(Wire.query(statement.formatted(String.join(",", Collections.nCopies(1600, "body")))));
+
+            assertThat(session.readThrough('Z')).endsWith(state + " Z");
+        }
+    }
+
+    @Test
+    void paddingStopsAtTheLimitOfARow() throws SQLException {
+        cluster.execute(IntStream.range(0, 1500)
+                .mapToObj(column -> "c" + column + " char(1000000)")
+                .collect(Collectors.joining(",", "CREATE TABLE padded (id integer PRIMARY KEY,", ")")));
+        Sql session = connect("minitable");
+
+        session.refuses("54000", "INSERT INTO padded VALUES (1" + ",'a'".repeat(1500) + ")");
+        Sql.fails("54000", () -> session.copy("COPY padded FROM STDIN", "1" + "\ta".repeat(1500) + "\n"));
+    }
+}

@@ -1,0 +1,68 @@
+package io.minitable.gateway.session;
+
+import io.minitable.gateway.settings.SessionSettings;
+import io.minitable.gateway.wire.Frame;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
+import io.minitable.sql.fetch.Cancellation;
+
+/** The memory for the trees and values of what a session is running. It is taken before they are made, by the length of the text. */
+final class StatementMemory {
+    /** What the densest text takes once it is parsed, bound and planned. */
+    private static final long BYTES_FOR_A_CHARACTER = 64;
+
+    /** The same for parameters, of which arrays of keys grow most. */
+    private static final long BYTES_FOR_A_PARAMETER_BYTE = 8;
+
+    /** A batch holds a thousand short statements at once. */
+    private static final long FRAME_BYTES = 512;
+
+    private final Claim claim;
+    private final SessionSettings settings;
+    private final Activity activity;
+    private long heldBytes;
+
+    StatementMemory(MemoryAccount memory, SessionSettings settings, Activity activity) {
+        this.claim = memory.claim(Use.STATEMENTS);
+        this.settings = settings;
+        this.activity = activity;
+    }
+
+    static long toAnswer(Frame frame) {
+        return FRAME_BYTES
+                + frame.body().length
+                        * (frame.type() == Frame.BIND ? BYTES_FOR_A_PARAMETER_BYTE : BYTES_FOR_A_CHARACTER);
+    }
+
+    static long toRun(Prepared statement, long parameterBytes) {
+        return BYTES_FOR_A_CHARACTER * statement.textLength() + BYTES_FOR_A_PARAMETER_BYTE * parameterBytes;
+    }
+
+    /** Waits until it holds so many bytes. The wait can be cancelled, and counts towards the statement's time limit. */
+    void ensure(long bytes) {
+        if (bytes <= heldBytes) {
+            return;
+        }
+        heldBytes = bytes;
+        if (Use.STATEMENTS.isSmall(heldBytes)) {
+            claim.resize(heldBytes);
+        } else {
+            Cancellation cancellation = new Cancellation();
+            activity.runAhead(cancellation, settings.statementTimeout(), () -> cancellation.obtain(claim, heldBytes));
+        }
+    }
+
+    /** Takes so many bytes more, if that needs no wait. */
+    boolean tryAdd(long bytes) {
+        boolean hasRoom = claim.tryResize(heldBytes + bytes);
+        heldBytes += hasRoom ? bytes : 0;
+        return hasRoom;
+    }
+
+    void release() {
+        heldBytes = 0;
+        claim.close();
+        activity.forgetTimeAhead();
+    }
+}
