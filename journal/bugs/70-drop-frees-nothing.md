@@ -1,11 +1,24 @@
-# Writes stall before the disk is full, and a drop frees nothing
+# Writes stalled before the disk was full, and a drop freed nothing
 
-**Open.** Found by an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes.
 
-**How it shows.** On 800 MB disks with a 32 MB reserve, writes and deletes hung at 145 MB free. `DROP TABLE` then filled the disks and freed 1 to 3 MB of 119.
+**How it showed.** On 800 MB disks with a 32 MB reserve, writes and deletes hung at 145 MB free. `DROP TABLE` then filled the disks and freed 1 to 3 MB of 119.
 
-**Cause.** A compaction that does not fit is cancelled, so the backlog stays high and every write is held. The drop's own compaction ignores the room, fails, and is never tried again.
+**Cause.** RocksDB merges all of level 0 with all of the next level, or nothing. When that did not fit, the backlog stayed high and every write was held. The drop's own compaction ignored the room, failed, and was never tried again.
 
-**What a fix needs.** A store that cannot compact must count as full. A drop must free space without needing much, and go on until it has. No fix has been tried.
+**Fix.**
 
-**Test.** `ReclaimTest`, expected to fail, shows the missing second attempt. The stall needs a small real disk, and has no test.
+- Where RocksDB's compactions do not fit, `MergeSteps` plans smaller ones: the oldest files of level 0 go to an empty level, and are cut until each piece fits with what it overlaps. A full server merges everything down in that way.
+- If no step fits, the server counts as full, and takes deletes.
+- No compaction ignores the room, and only small ones use the reserve.
+- On a cramped disk a drop first deletes the files that hold nothing else, which takes no room. It is tried until it has worked, and a start looks for rows that no tablet owns.
+
+**Tried.** Steps beside RocksDB's own attempts. After each that does not fit it sleeps a second, and deletes no new file meanwhile, so the steps filled the disk. Its attempts now wait.
+
+**Considered.** Only counting a store that cannot compact as full. Deletes would then never free anything, and a drop might not free enough to go on.
+
+**Cost.** Steps run one at a time and rewrite rows more often, so a nearly full server takes writes more slowly (not measured).
+
+**Left.** A step needs room for one table file, up to a write buffer. A few deletes that are spread over more data than fits free nothing until there is more room.
+
+**Test.** `CrampedStoreTest`, `ReclaimTest`.

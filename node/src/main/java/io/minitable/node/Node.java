@@ -125,7 +125,7 @@ final class Node {
         }
         return roles.entrySet().stream()
                 .filter(role -> !role.getValue().isHealthy())
-                .map(role -> "its " + role.getKey() + " is not ready")
+                .map(role -> "its " + role.getKey() + " " + role.getValue().trouble())
                 .findFirst();
     }
 

@@ -34,6 +34,9 @@ public interface ReplicatedGroup<R> {
     /** How many entries of the log the machine has not been given yet. */
     long unappliedEntries();
 
+    /** Unless there is enough, commands use the last of some disks, so propose only small ones that are needed. */
+    Room room();
+
     /** How far this replica has come, and what it waits for. */
     ReplicaStatus status();
 

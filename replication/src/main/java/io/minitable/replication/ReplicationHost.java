@@ -99,6 +99,9 @@ public interface ReplicationHost<R> {
     /** Whether the disk is so full that users' writes should be refused. */
     boolean isDiskFull();
 
+    /** Whether it is so full that the replicas fall behind. */
+    boolean hasNoRoom();
+
     /** Stops every replica at once, and completes when the log says that they stopped cleanly. */
     CompletableFuture<Void> shutDown();
 }

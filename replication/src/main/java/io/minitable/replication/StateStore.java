@@ -19,6 +19,11 @@ public interface StateStore<R> {
     /** Makes durable everything that was applied, created or destroyed before the call. */
     CompletableFuture<Void> flush();
 
+    /** Whether its machines have long applied nothing, or cannot be read. Its replicas then lead only if no other can. */
+    default boolean isStuck() {
+        return false;
+    }
+
     /**
      * Begins to take a snapshot from another node. Accepting it retires the group's current machine,
      * if there is one: that machine is never called again.

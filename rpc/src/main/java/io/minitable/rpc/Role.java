@@ -7,6 +7,11 @@ public interface Role {
     /** Whether it has caught up and serves. */
     boolean isHealthy();
 
+    /** What to say of it while it is not healthy. */
+    default String trouble() {
+        return "is not ready";
+    }
+
     /** Hands over what it leads and saves what is worth saving. The process ends soon after, done or not. */
     CompletableFuture<Void> shutDown();
 }

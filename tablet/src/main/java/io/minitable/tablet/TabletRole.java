@@ -1,5 +1,6 @@
 package io.minitable.tablet;
 
+import com.google.common.collect.Comparators;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletServerReport;
@@ -44,6 +45,7 @@ import io.minitable.tablet.tail.TailService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -65,6 +67,7 @@ public final class TabletRole implements Role {
     private final WarmUp warmUp;
     private final long bootId;
     private volatile boolean healthy;
+    private volatile String trouble = Role.super.trouble();
     private boolean stopping;
     private Runnable stopReporting = () -> {};
 
@@ -168,14 +171,30 @@ public final class TabletRole implements Role {
                 .setDiskId(keeper.diskId())
                 .setCapacityBytes(keeper.capacityBytes())
                 .setDiskFull(isDiskFull())
-                .setHungMicros(TimeUnit.MICROSECONDS.convert(host.hungFor()))
+                .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor()))
                 .setCommitLatencyMicros(delays.meanCommitMicros())
                 .setLoopDelayMicros(delays.worstTimerMicros());
     }
 
     private void checkHealth() {
-        healthy = !stopping && host.hungFor().isZero() && host.laggingGroupIds().allMatch(this::isOutOfService);
+        Optional<String> fault = diskFault();
+        trouble = fault.orElse(Role.super.trouble());
+        healthy = !stopping && fault.isEmpty() && host.laggingGroupIds().allMatch(this::isOutOfService);
         warmUp.note(healthy);
+    }
+
+    private Optional<String> diskFault() {
+        if (!hungFor().isZero()) {
+            return Optional.of("has a disk that hangs");
+        }
+        if (host.hasNoRoom()) {
+            return Optional.of("has no room on its disk");
+        }
+        return keeper.isStuck() ? Optional.of("has a store that takes no writes") : Optional.empty();
+    }
+
+    private Duration hungFor() {
+        return Comparators.max(host.hungFor(), keeper.hungFor());
     }
 
     /** A frozen replica loses its leader once it is absorbed, and nobody repairs those of a table that was forgotten. */
@@ -191,6 +210,11 @@ public final class TabletRole implements Role {
     @Override
     public boolean isHealthy() {
         return healthy;
+    }
+
+    @Override
+    public String trouble() {
+        return trouble;
     }
 
     @Override

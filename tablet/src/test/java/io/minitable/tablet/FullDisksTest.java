@@ -2,8 +2,10 @@ package io.minitable.tablet;
 
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.puts;
+import static io.minitable.tablet.VirtualServers.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.SqlState;
 import io.minitable.protocol.SealTabletRequest;
 import io.minitable.protocol.TransferLeaderRequest;
 import io.minitable.rpc.methods.TabletAdminMethods;
@@ -12,8 +14,8 @@ import io.minitable.tablet.VirtualServers.Server;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -24,9 +26,6 @@ class FullDisksTest {
     private static final Span CHANGES = new Span(Space.CHANGES, new byte[0], new byte[] {-1});
 
     @Test
-    @KnownBug(
-            value = "a nearly full server takes the lead, and then neither serves nor hands over",
-            failsWith = "a server leads the tablet")
     void aTabletIsServedAfterANearlyFullServerWasOfferedTheLead() {
         VirtualServers cluster = new VirtualServers(Map.of("tablet.write_buffer_bytes", "128MB"));
         cluster.write(puts(0, 10, "a"));
@@ -51,9 +50,6 @@ class FullDisksTest {
     }
 
     @Test
-    @KnownBug(
-            value = "deletes of sampled rows use up the reserve, and then no entry is applied",
-            failsWith = "the seal that a drop needs")
     void aTableCanBeDroppedAfterDeletesOnFullDisks() {
         VirtualServers cluster = new VirtualServers(Map.of("tablet.reserved_disk_bytes", "1MB"));
         for (int from = 0; from < 800; from += 100) {
@@ -90,5 +86,93 @@ class FullDisksTest {
                 SealTabletRequest.newBuilder().setTabletId(TABLET).build());
         cluster.until(sealed::isDone);
         assertThat(sealed.state()).as("the seal that a drop needs").isEqualTo(Future.State.SUCCESS);
+    }
+
+    private static void leaveFree(Server server, long bytes) {
+        server.log.setFreeBytes(bytes);
+        server.memory().setFreeBytes(bytes);
+    }
+
+    private static void assertCanBeSealed(VirtualServers cluster) {
+        assertThat(cluster.call(
+                                cluster.leader(0),
+                                TabletAdminMethods.SEAL,
+                                SealTabletRequest.newBuilder()
+                                        .setTabletId(TABLET)
+                                        .build())
+                        .getTablet()
+                        .getSealed())
+                .isTrue();
+    }
+
+    @Test
+    void withNoRoomForWritesTheyAreRefusedAndTheTableCanStillBeDroppedAfterARestart() {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        cluster.write(puts(0, 10, "a"));
+        cluster.servers.forEach(server -> leaveFree(server, 20 << 20));
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertFails(() -> cluster.write(List.of(Requests.delete(0))), SqlState.DISK_FULL);
+        assertThat(cluster.leader(0).role.trouble()).contains("no room");
+
+        cluster.servers.forEach(Server::losePower);
+        cluster.servers.forEach(server -> leaveFree(server, 20 << 20));
+        cluster.servers.forEach(Server::restart);
+        assertThat(cluster.leader(0).rowsAround(0)).hasSize(10);
+        assertCanBeSealed(cluster);
+    }
+
+    @Test
+    void aLeaderWithRoomRefusesWritesThatItsFollowersCannotTake() {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        cluster.write(puts(0, 10, "a"));
+        Server leader = cluster.leader(0);
+        cluster.servers.stream()
+                .filter(server -> !server.equals(leader))
+                .forEach(server -> leaveFree(server, 20 << 20));
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertFails(() -> cluster.write(puts(10, 11, "a")), SqlState.DISK_FULL);
+        assertCanBeSealed(cluster);
+    }
+
+    @Test
+    void whileAServerIsDownWritesWaitForItAndLeaveTheLastRoomToADrop() {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        cluster.write(puts(0, 10, "a"));
+        Server full = cluster.follower(0);
+        leaveFree(full, 20 << 20);
+        cluster.world.runFor(Duration.ofSeconds(5));
+        cluster.write(puts(10, 11, "a"));
+        cluster.leader(0).losePower();
+        assertThat(cluster.leader(0)).isNotEqualTo(full);
+        assertFails(() -> cluster.write(puts(11, 12, "a")), SqlState.OVERLOADED);
+        assertCanBeSealed(cluster);
+    }
+
+    @Test
+    void aLeaderWithoutRoomHandsOverToFollowersThatCanStillTakeDeletes() {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        cluster.write(puts(0, 10, "a"));
+        Server first = cluster.leader(0);
+        cluster.servers.forEach(server -> leaveFree(server, 300 << 20));
+        cluster.world.runFor(Duration.ofSeconds(5));
+        leaveFree(first, 20 << 20);
+        cluster.until(() -> !first.holds(0, LocalTablet::leading));
+        cluster.write(List.of(Requests.delete(0)));
+        assertThat(cluster.leader(0).rowsAround(0)).hasSize(9);
+    }
+
+    @Test
+    void aStoreThatHasStoppedGivesUpItsLeadersAndGoesOnOnceItHasRoom() {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        cluster.write(puts(0, 10, "a"));
+        Server stopped = cluster.leader(0);
+        stopped.memory().setFreeBytes(0);
+        cluster.until(() -> !stopped.holds(0, LocalTablet::leading));
+        cluster.write(puts(10, 20, "a"));
+        cluster.until(() -> !stopped.role.isHealthy());
+
+        stopped.memory().setFreeBytes(Long.MAX_VALUE);
+        cluster.awaitSameRows(0, stopped);
+        cluster.until(stopped.role::isHealthy);
     }
 }

@@ -71,6 +71,8 @@ public final class Contacts {
         session.syncedFloor = Math.max(session.syncedFloor, beat.getSyncedFloor());
         session.diskFull = beat.getDiskFull();
         session.diskSlow = beat.getDiskSlow();
+        session.noRoom = beat.getNoRoom();
+        session.stuck = beat.getStuck();
         if (beat.getEcho() > firstRound && beat.getEcho() <= round) {
             session.echo = Math.max(session.echo, beat.getEcho());
         }
@@ -144,8 +146,20 @@ public final class Contacts {
     }
 
     /** Whether the peer is heard from, in whatever generation. */
-    boolean isHeard(long peerId) {
+    public boolean isHeard(long peerId) {
         Session session = sessions.get(peerId);
         return session != null && isLive(session);
+    }
+
+    /** Whether the peer last said that its log has no room. */
+    public boolean hasNoRoom(long peerId) {
+        Session session = sessions.get(peerId);
+        return session != null && session.noRoom;
+    }
+
+    /** Whether the peer last said nothing that would keep it from serving as a leader. */
+    boolean couldLead(long peerId) {
+        Session session = sessions.get(peerId);
+        return session == null || !(session.noRoom || session.stuck);
     }
 }

@@ -103,12 +103,13 @@ public final class Leader implements Role {
         return successor != null && ticker.since(transferTick) < TRANSFER_TICKS ? successor.node : null;
     }
 
-    /** Begins to hand over, if the target is a voter that has a state machine and lags by no more than so many entries. */
+    /** Begins to hand over, if the target is a voter that could serve, and lags by no more than so many entries. */
     public void transferTo(NodeRef target, long maxLag) {
         Progress follower = find(target.getId());
         if (successor() == null
                 && follower != null
                 && follower.voter
+                && contacts.couldLead(target.getId())
                 && Members.isVoter(log.committedMembers(), target.getId())
                 && isAcknowledging(target)
                 && appliedIndex(target) > 0

@@ -16,6 +16,8 @@ public final class Session {
 
     boolean diskFull;
     boolean diskSlow;
+    boolean noRoom;
+    boolean stuck;
 
     /** The peer has gone on to another generation, so no more beats are expected. */
     boolean ended;

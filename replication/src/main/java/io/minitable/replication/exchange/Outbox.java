@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the messages of all groups into one batch for each peer and each turn of the loop. */
@@ -30,6 +31,7 @@ public final class Outbox {
     private final Method<GroupBatch, Empty> method;
     private final Contacts contacts;
     private final SharedLog log;
+    private final BooleanSupplier stuck;
     private final Rounds rounds;
     private final Pulses pulses;
     private final Map<Long, NodeRef> lastHeard = new HashMap<>();
@@ -52,11 +54,13 @@ public final class Outbox {
             Method<GroupBatch, Empty> method,
             Method<GroupPulse, Empty> pulse,
             Contacts contacts,
-            SharedLog log) {
+            SharedLog log,
+            BooleanSupplier stuck) {
         this.environment = environment;
         this.method = method;
         this.contacts = contacts;
         this.log = log;
+        this.stuck = stuck;
         this.rounds = new Rounds(environment.random().nextLong());
         this.pulses = new Pulses(environment, pulse, rounds);
     }
@@ -203,6 +207,8 @@ public final class Outbox {
                 .setSyncedFloor(fenced.contains(targetId) ? 0 : log.syncedFloor())
                 .setDiskFull(log.isDiskFull())
                 .setDiskSlow(log.isSlow())
+                .setNoRoom(log.hasNoRoom())
+                .setStuck(stuck.getAsBoolean())
                 .setAsks(batch.asks);
         GroupBatch.Builder message = GroupBatch.newBuilder()
                 .setSender(environment.self())

@@ -207,7 +207,7 @@ final class CatchUp<R> {
             hopeTick = ticker.now();
         } else if (replica.isOpen()
                 && ticker.since(hopeTick) > mendingPauseTicks
-                && fresh().noneMatch(peer -> peer.snapshotIndex() >= log.baseIndex())
+                && isStranded()
                 && host.beginSnapshot()) {
             hopeTick = ticker.now();
             transfer = host.store
@@ -226,6 +226,11 @@ final class CatchUp<R> {
                     });
             host.haltOnFailure(transfer, "mending a replica");
         }
+    }
+
+    boolean isStranded() {
+        return replica.applier().machine() == null
+                && fresh().noneMatch(peer -> peer.snapshotIndex() >= log.baseIndex());
     }
 
     private void complain() {
@@ -356,7 +361,7 @@ final class CatchUp<R> {
     }
 
     private void fetchEntries(Peer source, long afterIndex) {
-        if (surroundings.sharedLog().isBacklogged()) {
+        if (!GroupRoom.admits(surroundings, log, source.end().index(), GroupLog.READ_BYTES)) {
             return;
         }
         fetching = true;

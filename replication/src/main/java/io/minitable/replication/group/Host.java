@@ -92,7 +92,7 @@ public final class Host<R> implements ReplicationHost<R> {
                 recovery.shared(),
                 ticker,
                 contacts,
-                new Outbox(environment, methods.batch(), methods.pulse(), contacts, recovery.shared()),
+                new Outbox(environment, methods.batch(), methods.pulse(), contacts, recovery.shared(), store::isStuck),
                 new Retention(ticker),
                 Math.max(8, environment.settings().count("replication.max_pending_entries", 1024)));
         this.store = store;
@@ -296,6 +296,11 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+    public boolean hasNoRoom() {
+        return surroundings.sharedLog().hasNoRoom();
+    }
+
+    @Override
     public CompletableFuture<Void> shutDown() {
         closed = true;
         List<CompletableFuture<Void>> stopped = List.copyOf(replicas.values()).stream()
@@ -491,7 +496,7 @@ public final class Host<R> implements ReplicationHost<R> {
         surroundings.ticker().advance();
         surroundings.contacts().tick();
         boolean chores = surroundings.ticker().now() % CHORE_TICKS == 0;
-        ticks.run(surroundings.sharedLog().hasNoRoom());
+        ticks.run(surroundings.sharedLog().hasNoRoom() || store.isStuck());
         peers.tick(ticks.anyRecovering());
         trimmer.tick(chores);
         if (chores) {

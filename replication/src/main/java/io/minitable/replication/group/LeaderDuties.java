@@ -5,10 +5,12 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
+import io.minitable.replication.Room;
 import io.minitable.replication.consensus.Leader;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import io.minitable.replication.log.SharedLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +57,7 @@ final class LeaderDuties<R> {
     CompletableFuture<R> propose(ByteString command) {
         if (log.lastIndex() - applier.appliedIndex() >= surroundings.maxPending()
                 || log.cachedBytes() > MAX_CACHED_BYTES
-                || surroundings.sharedLog().isBacklogged()) {
+                || !GroupRoom.admits(surroundings, log, log.lastIndex(), command.size())) {
             host.count(Event.PROPOSAL_REFUSED);
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("the replicas are not keeping up with the writes", "Retry shortly."));
@@ -126,9 +128,7 @@ final class LeaderDuties<R> {
     /** A leader that has no state, or whose disk is full or hangs, would still keep its followers from electing. */
     void tick() {
         List<NodeRef> voters = log.committedMembers().getVotersList();
-        // If others are full too, a successor could not commit its first entry, and so would not even serve reads.
-        boolean onlyThisIsFull = surroundings.sharedLog().hasNoRoom() && leader.followersHaveRoom();
-        if (!applier.hasState() || onlyThisIsFull) {
+        if (!applier.hasState() || host.store.isStuck() || shouldYieldForRoom()) {
             voters.forEach(this::transferTo);
         } else if (surroundings.sharedLog().isStalled() && log.syncedIndex() < log.lastIndex()) {
             voters.stream().filter(leader::hasSyncedAllQuickly).forEach(this::transferTo);
@@ -138,6 +138,14 @@ final class LeaderDuties<R> {
         if (!barriers.isEmpty()) {
             leader.repeatRound();
         }
+    }
+
+    /** Disks that fill together are noticed at different times, and a successor without room might not even serve reads. */
+    private boolean shouldYieldForRoom() {
+        SharedLog shared = surroundings.sharedLog();
+        return shared.hasNoRoom()
+                && (leader.followersHaveRoom()
+                        || (shared.hasLongHadNoRoom() && GroupRoom.of(surroundings, log) == Room.ENOUGH));
     }
 
     void end() {

@@ -12,6 +12,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.replication.Closing;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
+import io.minitable.replication.Room;
 import io.minitable.replication.StateMachine;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Message;
@@ -97,6 +98,11 @@ final class Replica<R> implements ReplicatedGroup<R> {
     @Override
     public long unappliedEntries() {
         return log.lastIndex() - appliedIndex();
+    }
+
+    @Override
+    public Room room() {
+        return GroupRoom.of(surroundings, log);
     }
 
     @Override
@@ -394,6 +400,11 @@ final class Replica<R> implements ReplicatedGroup<R> {
         return applier.hasState()
                 && (appliedIndex() < Math.min(recoveredIndex, log.lastIndex())
                         || log.damage().exists());
+    }
+
+    /** Whether it has no machine, and no member offers one. */
+    boolean isStranded() {
+        return catchUp.isStranded();
     }
 
     /** Whether the group has no other member. */

@@ -3,6 +3,7 @@ package io.minitable.replication.group;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.Closing;
 import io.minitable.replication.consensus.Leader;
@@ -188,9 +189,7 @@ final class Stages<R> {
             if (message instanceof Message.Ballot ballot && ballot.preVote()) {
                 deferredPreVote = () -> receive(from, message);
             }
-        } else if (message instanceof Message.Append append
-                && !append.entries().isEmpty()
-                && surroundings.sharedLog().isBacklogged()) {
+        } else if (message instanceof Message.Append append && !admits(append)) {
             host.count(Event.APPEND_DROPPED);
         } else {
             boolean hadDiverged = joined.raft().hasDiverged();
@@ -203,6 +202,14 @@ final class Stages<R> {
             }
             onProgress.run();
         }
+    }
+
+    private boolean admits(Message.Append append) {
+        long bytes = 0;
+        for (GroupEntry entry : append.entries()) {
+            bytes += entry.getCommand().size();
+        }
+        return append.entries().isEmpty() || GroupRoom.admits(surroundings, log, append.commitIndex(), bytes);
     }
 
     Optional<Closing> closing() {

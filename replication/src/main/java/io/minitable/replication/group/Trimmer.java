@@ -47,7 +47,7 @@ final class Trimmer<R> {
         Map<Long, Long> claims = surroundings.retention().lowestByGroup();
         int cut = shared.firstRetainedSegment();
         trimmedSegment = cut;
-        if (shared.segmentCount() <= shared.limits().retainedSegments() + 1) {
+        if (shared.segmentCount() <= shared.retainedSegments() + 1) {
             return;
         }
         boolean pressed = shared.segmentCount() > shared.limits().maxSegments() || shared.isDiskFull();
@@ -88,7 +88,7 @@ final class Trimmer<R> {
         boolean awaitsParent = replica != null && mayAwaitItsParent(replica);
         if (replica == null || awaitsParent) {
             index = 0;
-        } else if (replica.applier().hasState() || !pressed) {
+        } else if (replica.applier().hasState() || !pressed || mayBeMended(replica)) {
             // Any other replica without state takes a snapshot, so when the log is pressed it need not keep its
             // entries.
             Applier<R> applier = replica.applier();
@@ -116,6 +116,12 @@ final class Trimmer<R> {
         return !replica.applier().hasState()
                 && replica.log().baseIndex() == Applier.FIRST_INDEX
                 && replicas.values().stream().anyMatch(Replica::isReplaying);
+    }
+
+    /** What is left of a damaged store is of use only with the entries after it. A full disk makes the mending wait. */
+    private boolean mayBeMended(Replica<R> replica) {
+        SharedLog shared = surroundings.sharedLog();
+        return replica.isStranded() && shared.segmentCount() <= shared.limits().maxSegments();
     }
 
     /** The copies pass through the heap, and take space before they free any. */

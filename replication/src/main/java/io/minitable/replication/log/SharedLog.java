@@ -28,6 +28,7 @@ public final class SharedLog {
     private static final Duration STALL = Duration.ofMillis(700);
 
     private static final Duration HANG = Duration.ofSeconds(5);
+    private static final Duration ROOM_NOTICED = Duration.ofMillis(2500);
     static final long NO_GROUP = -1;
 
     private static final Duration NOTABLY_SLOW = Duration.ofMillis(250);
@@ -60,6 +61,8 @@ public final class SharedLog {
     private long unsyncedBytes;
     private long cachedBytes;
     private long freeBytes = Long.MAX_VALUE;
+    private long bytesSinceCheck;
+    private long noRoomSinceNanos;
     private long writingSinceNanos;
     private long recentSyncNanos;
     private long recentSyncs;
@@ -149,23 +152,40 @@ public final class SharedLog {
 
     /** The oldest segment that retention alone would keep. */
     public int firstRetainedSegment() {
-        return Segments.segment(nextPosition) - limits.retainedSegments();
+        return Segments.segment(nextPosition) - retainedSegments();
+    }
+
+    /** Once half of the reserve is gone, the room is worth more than what replicas that lag would save. */
+    public int retainedSegments() {
+        return freeBytes < limits.reserveBytes() / 2 ? 1 : limits.retainedSegments();
     }
 
     /** Whether new entries have to wait: the disk is behind, nearly out of space, or the log cannot be trimmed. */
     public boolean isBacklogged() {
-        return unsyncedBytes > limits.cacheBytes()
-                || hasNoRoom()
-                || segmentCount() > limits.maxSegments() + limits.retainedSegments();
+        return isBehind() || hasNoRoom();
+    }
+
+    private boolean isBehind() {
+        return unsyncedBytes > limits.cacheBytes() || segmentCount() > limits.maxSegments() + limits.retainedSegments();
+    }
+
+    /** Whether entries that cannot wait would still leave room for terms, votes and a small flush. */
+    public boolean hasLastRoomFor(long bytes) {
+        return !isBehind() && freeBytes - bytesSinceCheck - bytes >= limits.reserveBytes() / 64;
     }
 
     public boolean isDiskFull() {
         return freeBytes < limits.reserveBytes();
     }
 
-    /** Whether the little space that is left is kept for terms and votes. */
+    /** Whether the little space that is left is kept for terms, votes and entries that cannot wait. */
     public boolean hasNoRoom() {
         return freeBytes < limits.reserveBytes() / 4;
+    }
+
+    /** Whether other nodes, whose disks filled at the same time, would have said so by now. */
+    public boolean hasLongHadNoRoom() {
+        return hasNoRoom() && environment.loop().nanoTime() - noRoomSinceNanos > ROOM_NOTICED.toNanos();
     }
 
     /** Whether one write has been under way for so long that the disk seems to hang. */
@@ -206,8 +226,10 @@ public final class SharedLog {
         boolean wasFull = isDiskFull();
         boolean hadNoRoom = hasNoRoom();
         freeBytes = bytes;
+        bytesSinceCheck = unsyncedBytes;
         if (hasNoRoom() && !hadNoRoom) {
-            LOGGER.warn("The disk has only {} MB free. The log takes no entries until there is room", bytes >> 20);
+            noRoomSinceNanos = environment.loop().nanoTime();
+            LOGGER.warn("The disk has only {} MB free. The log takes no writes until there is room", bytes >> 20);
         } else if (isDiskFull() && !wasFull) {
             LOGGER.warn("The disk has only {} MB free, and counts as full", bytes >> 20);
         } else if (wasFull && !isDiskFull()) {
@@ -282,6 +304,7 @@ public final class SharedLog {
         Place place = new Place(nextPosition, Frames.size(records.getLast()));
         nextPosition += place.sizeBytes();
         unsyncedBytes += place.sizeBytes();
+        bytesSinceCheck += place.sizeBytes();
         recordsInSegment++;
         return place;
     }

@@ -15,6 +15,9 @@ public final class ChangeLogTrimmer {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final long PRECISION_MICROS = 50_000;
 
+    /** On a full disk the log gives way, and keeps one of so many parts. */
+    private static final int PARTS_OF_THE_RESERVE = 16;
+
     private final Worker worker;
     private final Replicas replicas;
     private final StoreKeeper keeper;
@@ -52,7 +55,10 @@ public final class ChangeLogTrimmer {
         measuring = true;
         List<Long> tableIds = List.copyOf(replicas.tableIds());
         long newest = replicas.trimTails();
-        worker.call(() -> plan(tableIds, newest)).whenComplete((planned, failure) -> {
+        long maxBytes = keeper.isDiskFull()
+                ? Math.min(settings.changeLogBytes(), settings.reservedDiskBytes() / PARTS_OF_THE_RESERVE)
+                : settings.changeLogBytes();
+        worker.call(() -> plan(tableIds, newest, maxBytes)).whenComplete((planned, failure) -> {
             measuring = false;
             keeper.haltUnlessWatched("read", failure);
             if (failure == null && keeper.canWrite()) {
@@ -62,12 +68,12 @@ public final class ChangeLogTrimmer {
         });
     }
 
-    private Cut plan(List<Long> tableIds, long newest) {
+    private Cut plan(List<Long> tableIds, long newest, long maxBytes) {
         long ageMicros = TimeUnit.MICROSECONDS.convert(settings.changeLogAge());
         bytes.set(bytesSince(tableIds, cut));
         // Each cut leaves some slack, so that cuts, which slow reads until they are compacted, are rare.
-        if (bytes.get() > settings.changeLogBytes()) {
-            return cutAt(tableIds, timeWithin(tableIds, settings.changeLogBytes() * 7 / 8, newest));
+        if (bytes.get() > maxBytes) {
+            return cutAt(tableIds, timeWithin(tableIds, maxBytes * 7 / 8, newest));
         }
         return cut < newest - ageMicros - ageMicros / 8 ? cutAt(tableIds, newest - ageMicros) : new Cut(cut, List.of());
     }

@@ -5,6 +5,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.replication.Closing;
+import io.minitable.replication.Room;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -211,21 +212,29 @@ public final class Proposer {
             } else if (!holdingWrites
                     && floorsInFlight.size() < WRITE_ENTRIES_IN_FLIGHT
                     && isNextLoaded()
-                    && keeper.takesNewWork()) {
+                    && keeper.takesNewWork()
+                    && replica.group().room() == Room.ENOUGH) {
                 if (waitsForClock()) {
                     return;
                 }
                 proposeWrites();
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
-                waiting.removeFirst()
-                        .result()
-                        .complete(new WriteResult.Refused(SqlState.OVERLOADED.error(
-                                "tablet " + replica.id() + " is not keeping up with its writes",
-                                "Nothing was written. Try again.")));
+                waiting.removeFirst().result().complete(new WriteResult.Refused(reasonForWaiting()));
             } else {
                 return;
             }
         }
+    }
+
+    private MinitableException reasonForWaiting() {
+        return replica.group().room() == Room.NONE && !keeper.isMakingRoom()
+                ? SqlState.DISK_FULL.error(
+                        "the disks of most replicas of tablet " + replica.id()
+                                + " are full, and have no room even for deletes",
+                        "Nothing was written. Free some space, or drop a table.")
+                : SqlState.OVERLOADED.error(
+                        "tablet " + replica.id() + " is not keeping up with its writes",
+                        "Nothing was written. Try again.");
     }
 
     private boolean waitsForClock() {

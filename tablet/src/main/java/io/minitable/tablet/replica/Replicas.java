@@ -271,6 +271,9 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     public Map<Long, StateMachine<List<WriteResult>>> load() {
         try {
             StoredTablets.load(store).forEach(this::add);
+            keeper.reclaimLeftovers(StoredTablets.spansBetween(byId.values().stream()
+                    .map(replica -> replica.tablet().record())
+                    .toList()));
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.CORRUPT) {
                 throw e;
@@ -284,6 +287,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     @Override
     public CompletableFuture<Void> flush() {
         return keeper.flush();
+    }
+
+    @Override
+    public boolean isStuck() {
+        return keeper.isStuck();
     }
 
     @Override
@@ -360,6 +368,9 @@ public final class Replicas implements StateStore<List<WriteResult>> {
                     .forEach(replica -> replica.tablet().forgetChangesBefore(batch, periodStart));
         });
         incomingOf(tableId).forEach(snapshot -> snapshot.forgetChangesBefore(periodStart));
+        if (keeper.isDiskFull()) {
+            keeper.reclaim(List.of(ChangeLog.before(tableId, periodStart)));
+        }
     }
 
     /**
@@ -367,7 +378,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
      * touches it, so all the replicas are fetched anew. They keep their logs and their votes.
      */
     public void rebuildAll(ReplicationHost<List<WriteResult>> host) {
-        LOG.error("A checksum failed in the tablet store; fetching its {} replicas from other nodes", byId.size());
+        LOG.error("A file of the tablet store is damaged; fetching its {} replicas from other nodes", byId.size());
         corruptions.increment();
         List<Replica> lost = List.copyOf(byId.values());
         lost.forEach(this::retire);

@@ -33,18 +33,28 @@ public final class StoreKeeper {
     private static final int NOTABLE_BACKLOG_POLLS = 5;
     private static final Duration FLUSH_RETRY = Duration.ofMillis(500);
 
-    /** Long enough for the views that still hold deleted rows to be closed. */
-    private static final Duration RECLAIM_DELAY = Duration.ofSeconds(3);
+    private static final int STUCK_CHECKS = 5;
+
+    /** RocksDB looks for room every five seconds. */
+    private static final int RESUME_CHECKS = 30;
+
+    private static final long NOTABLE_BYTES = 1 << 20;
 
     private final Environment environment;
     private final BufferedStore store;
     private final TabletSettings settings;
     private final RowLoader loader;
     private final Worker flusher;
-    private final Worker janitor;
+    private final Worker scrubber;
+    private final Janitor janitor;
+    private final HangWatch hangs;
     private final Worker receiver;
     private StoreHealth health;
     private boolean writable = true;
+    private boolean stopped;
+    private int unwritableChecks;
+    private int stoppedChecks;
+    private int flushes;
     private boolean flushedLately;
     private CompletableFuture<Void> dueFlush = Futures.done();
     private boolean closed;
@@ -65,7 +75,9 @@ public final class StoreKeeper {
         this.loader = new RowLoader(
                 environment, this.store, settings.proposalInterval().dividedBy(2));
         this.flusher = environment.newWorker("tablet-flush", 1);
-        this.janitor = environment.newWorker("tablet-janitor", 1);
+        this.scrubber = environment.newWorker("tablet-scrub", 1);
+        this.janitor = new Janitor(environment, this);
+        this.hangs = new HangWatch(environment, store);
         this.receiver = environment.newWorker("tablet-receive", 2);
         this.health = store.health();
     }
@@ -82,6 +94,8 @@ public final class StoreKeeper {
             }
         });
         scrubLater();
+        janitor.watch();
+        environment.loop().every(HangWatch.INTERVAL, this::checkProgress);
         environment.loop().every(LONGEST_RUN, () -> {
             if (canWrite()) {
                 store.passOnSoon();
@@ -108,13 +122,36 @@ public final class StoreKeeper {
         }
         asked = false;
         noteHealth(store.health());
-        boolean stopped = !store.acceptsWrites() && !store.isCorrupt();
-        if (stopped && !isDiskFull()) {
+        stopped = !store.acceptsWrites() && !store.isCorrupt();
+        writable = !stopped && health.backlog() != StoreHealth.Backlog.FULL;
+    }
+
+    private void checkProgress() {
+        if (closed) {
+            return;
+        }
+        boolean wasStuck = isStuck();
+        hangs.check(flushes > 0 && !stopped, health.backlog() != StoreHealth.Backlog.NONE && !isDiskFull());
+        unwritableChecks = writable ? 0 : unwritableChecks + 1;
+        stoppedChecks = stopped && !isDiskFull() ? stoppedChecks + 1 : 0;
+        if (stoppedChecks > RESUME_CHECKS) {
             throw environment.halt(
                     "the disk filled up during a flush, and has room again: restart this node, which will recover from its log",
                     new IllegalStateException("the store takes no writes"));
         }
-        writable = !stopped && hasRoomToFlush() && health.backlog() != StoreHealth.Backlog.FULL;
+        if (isStuck() && !wasStuck) {
+            LOG.warn("The store makes no progress, so this server gives up what it leads. It has {}", health.work());
+        }
+    }
+
+    /** Whether the store hangs, has stopped, or has long taken no entries. */
+    public boolean isStuck() {
+        return stopped || unwritableChecks > STUCK_CHECKS || !hungFor().isZero();
+    }
+
+    /** For how long the store's files have hung, or zero. */
+    public Duration hungFor() {
+        return hangs.hungFor();
     }
 
     private void flushIfDue(Supplier<CompletableFuture<Void>> flush) {
@@ -161,17 +198,39 @@ public final class StoreKeeper {
         return !closed && writable && !store.isCorrupt() && store.backlog() != StoreHealth.Backlog.FULL;
     }
 
-    /** A flush that runs out of space stops the store, so none is begun, or brought about, without room for it. */
+    boolean isOpen() {
+        return !closed && !stopped && !store.isCorrupt();
+    }
+
+    boolean canFlush() {
+        return isOpen() && hasRoomToFlush();
+    }
+
     private boolean hasRoomToFlush() {
-        return health.freeBytes()
-                >= Math.min(2 * settings.store().writeBufferBytes(), settings.reservedDiskBytes() / 2);
+        return StoreHealth.hasRoomToFlush(health.bufferedBytes() + store.waitingBytes(), health.freeBytes());
     }
 
     /** Whether there is room for users' writes and for snapshots, beside what is already committed. */
     boolean takesNewWork() {
-        return health.backlog() == StoreHealth.Backlog.NONE
+        // A full disk takes only deletes, which add little for compactions to do.
+        return (isDiskFull() ? !awaitsChangeLog() : health.backlog() == StoreHealth.Backlog.NONE)
                 && store.backlog() == StoreHealth.Backlog.NONE
                 && canWrite();
+    }
+
+    /** A delete of a sampled row writes that row to the change log, and must not outrun the cuts that free it again. */
+    private boolean awaitsChangeLog() {
+        return health.freeBytes() < settings.reservedDiskBytes() / 2
+                && health.changeBytes() > settings.reservedDiskBytes() / 4;
+    }
+
+    boolean isBehind() {
+        return health.behind();
+    }
+
+    /** Whether compactions are under way that have borrowed room, or will free some. */
+    boolean isMakingRoom() {
+        return janitor.isBusy();
     }
 
     public long freeBytes() {
@@ -190,19 +249,27 @@ public final class StoreKeeper {
 
     /** The reserve is for flushes, compactions and deletions, which are what can make room again. */
     public boolean isDiskFull() {
-        return health.freeBytes() < settings.reservedDiskBytes();
+        return health.freeBytes() < settings.reservedDiskBytes() || janitor.cannotCatchUp();
     }
 
     /** Completes once everything written so far is durable, however long the disk stays full. */
     public CompletableFuture<Void> flush() {
         flushedLately = true;
-        if (!hasRoomToFlush()) {
+        // Flushes that fail one after another would keep RocksDB from resuming.
+        if (stopped || !hasRoomToFlush()) {
             return flushLater();
         }
-        return flusher.run(store::flush).exceptionallyCompose(failure -> {
+        flushes++;
+        return flusher.run(store::flush).whenComplete((_, _) -> flushes--).exceptionallyCompose(failure -> {
             haltUnlessWatched("flushed", failure);
             return flushLater();
         });
+    }
+
+    void flushIfFull() {
+        if (isDiskFull() && flushes == 0 && canFlush()) {
+            flush();
+        }
     }
 
     /** A full disk and a corrupt file are dealt with by {@link #poll}. */
@@ -216,7 +283,7 @@ public final class StoreKeeper {
 
     /** A busy log asks for flushes by itself. On a quiet node they free memory and shorten the next start. */
     private void flushIfIdle() {
-        if (!flushedLately && canWrite()) {
+        if (!flushedLately && canWrite() && hasRoomToFlush()) {
             flush();
         }
         flushedLately = false;
@@ -228,20 +295,21 @@ public final class StoreKeeper {
         return flushed;
     }
 
-    /** Frees the space of spans that were just deleted. If that fails, ordinary compactions free it later. */
+    /** Frees the space of spans that were just deleted. */
     void reclaim(List<Span> spans) {
-        environment
-                .loop()
-                .after(RECLAIM_DELAY)
-                .thenCompose(_ -> janitor.run(() -> spans.forEach(store::reclaim)))
-                .whenComplete((_, failure) -> warn("Freeing deleted rows", failure));
+        spans.forEach(janitor::reclaim);
+    }
+
+    /** Frees what an earlier run had deleted in these spans, and had no time to free. */
+    void reclaimLeftovers(List<Span> spans) {
+        janitor.reclaimLarge(spans, NOTABLE_BYTES);
     }
 
     private void scrubLater() {
         environment
                 .loop()
                 .after(settings.scrubInterval())
-                .thenCompose(_ -> janitor.run(store::scrub))
+                .thenCompose(_ -> scrubber.run(store::scrub))
                 .whenComplete((_, failure) -> {
                     warn("Checking a file", failure);
                     scrubLater();
@@ -257,9 +325,12 @@ public final class StoreKeeper {
     /** Stops writing, and flushes so that the next start has little to replay. */
     public CompletableFuture<Void> close() {
         closed = true;
+        boolean fits = !stopped && hasRoomToFlush();
         return flusher.run(() -> {
             try (store) {
-                store.flush();
+                if (fits) {
+                    store.flush();
+                }
             }
         });
     }

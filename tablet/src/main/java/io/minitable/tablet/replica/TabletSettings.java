@@ -15,7 +15,6 @@ public record TabletSettings(
         long changeLogBytes,
         Duration changeLogAge,
         long pendingWriteBytes,
-        long reservedDiskBytes,
         long transferBytesPerSecond,
         long mergeBytes,
         Duration scrubInterval,
@@ -25,19 +24,24 @@ public record TabletSettings(
     static final long MAX_MERGE_BYTES = 4 << 20;
 
     public static TabletSettings read(Settings settings) {
+        long reservedBytes = settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20);
         return new TabletSettings(
                 settings.duration("tablet.tick", Duration.ofMillis(50)),
                 settings.orZero().duration("tablet.proposal_interval", Duration.ofMillis(2)),
                 settings.bytes("tablet.change_log_bytes", 1L << 30),
                 settings.duration("tablet.change_log_age", Duration.ofMinutes(15)),
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
-                settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20),
                 settings.bytes("tablet.transfer_bytes_per_second", 128L << 20),
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
                         settings.bytes("tablet.write_buffer_bytes", defaultWriteBufferBytes()),
-                        settings.bytes("tablet.cache_bytes", defaultCacheBytes())));
+                        settings.bytes("tablet.cache_bytes", defaultCacheBytes()),
+                        reservedBytes));
+    }
+
+    public long reservedDiskBytes() {
+        return store.reservedBytes();
     }
 
     /** The most is about what the filters and indexes of a full server take. Rows are left to the page cache. */

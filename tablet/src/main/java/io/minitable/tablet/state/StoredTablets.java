@@ -14,6 +14,8 @@ import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -118,5 +120,22 @@ public final class StoredTablets {
 
     public static List<Span> rowSpans(TabletRecord record) {
         return Rows.spans(record.getTableId(), Messages.range(record.getKeys()), HashBand.ALL);
+    }
+
+    /** The spans of rows that belong to none of these tablets. */
+    public static List<Span> spansBetween(List<TabletRecord> records) {
+        List<Span> gaps = new ArrayList<>();
+        byte[] start = {};
+        for (Span taken : records.stream()
+                .flatMap(record -> rowSpans(record).stream())
+                .sorted(Comparator.comparing(Span::start, Arrays::compareUnsigned))
+                .toList()) {
+            if (Arrays.compareUnsigned(start, taken.start()) < 0) {
+                gaps.add(new Span(Space.ROWS, start, taken.start()));
+            }
+            start = taken.end();
+        }
+        gaps.add(Span.from(Space.ROWS, start));
+        return gaps;
     }
 }

@@ -260,6 +260,16 @@ public final class BufferedStore implements Store {
     }
 
     @Override
+    public Compaction compact() {
+        return store.compact();
+    }
+
+    @Override
+    public long probe() {
+        return store.probe();
+    }
+
+    @Override
     public void scrub() {
         store.scrub();
     }

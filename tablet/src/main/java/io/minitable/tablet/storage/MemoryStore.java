@@ -148,6 +148,16 @@ public final class MemoryStore implements Store {
     }
 
     @Override
+    public Compaction compact() {
+        return Compaction.NONE_FITS;
+    }
+
+    @Override
+    public long probe() {
+        return 0;
+    }
+
+    @Override
     public void scrub() {
         verify(Space.ROWS);
     }
@@ -155,7 +165,15 @@ public final class MemoryStore implements Store {
     @Override
     public StoreHealth health() {
         return new StoreHealth(
-                backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE, "nothing", false, 0, 0, freeBytes);
+                backlogged ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE,
+                "nothing",
+                false,
+                false,
+                0,
+                0,
+                0,
+                0,
+                freeBytes);
     }
 
     @Override

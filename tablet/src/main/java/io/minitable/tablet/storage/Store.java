@@ -22,18 +22,36 @@ public interface Store extends StoreReader, AutoCloseable {
     /** About how much the span takes, on disk and in memory. */
     long approximateBytes(Span span);
 
-    /** Blocks until the space of what was deleted in the span is free. */
+    /** Blocks until the space of what was deleted in the span is free. If it throws, a later call may do more. */
     void reclaim(Span span);
+
+    /** What came of {@link #compact}. */
+    enum Compaction {
+        DONE,
+        /** Its own are under way, or fit. */
+        LEFT_TO_THE_STORE,
+        /** There is no room for any, or nothing to merge. */
+        NONE_FITS
+    }
+
+    /**
+     * Blocks for one compaction that fits on the disk, if that is full or the store's own are behind for lack of room. Call it
+     * again until none fits, since the store's own may wait until then.
+     */
+    Compaction compact();
+
+    /** Blocks while it reads a little of some file. Returns what the files take, with those that are being written. */
+    long probe();
 
     /** Blocks while it reads the next file in turn, and throws if a checksum is wrong. */
     void scrub();
 
     StoreHealth health();
 
-    /** Whether a checksum has failed, in a read or in the background. */
+    /** Whether a file has failed its checksum or could not be read, in a read or in the background. */
     boolean isCorrupt();
 
-    /** False from when a flush has run out of space until the store is opened again. For the thread that writes. */
+    /** False after a flush has run out of space, until the store has made up for it. For the thread that writes. */
     boolean acceptsWrites();
 
     /** Sets the contents aside and starts empty. Snapshots and cursors that are open fail from now on. */

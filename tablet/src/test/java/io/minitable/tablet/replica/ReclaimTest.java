@@ -3,25 +3,28 @@ package io.minitable.tablet.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.minitable.core.Key;
 import io.minitable.core.Settings;
+import io.minitable.protocol.TabletDescriptor;
+import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.simulation.FixedCluster;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
+import io.minitable.tablet.state.Rows;
+import io.minitable.tablet.state.StoredTablets;
 import io.minitable.tablet.storage.MemoryStore;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreException;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ReclaimTest {
     @Test
-    @KnownBug(
-            value = "a dropped table's space is never freed if its compaction once runs out of room",
-            failsWith = "attempts after the one that ran out of room")
     void freeingDroppedRowsIsTriedAgainAfterItRanOutOfRoom() {
         AtomicInteger attempts = new AtomicInteger();
         MemoryStore memory = new MemoryStore();
@@ -42,5 +45,31 @@ class ReclaimTest {
         assertThat(attempts.get() - 1)
                 .as("attempts after the one that ran out of room")
                 .isPositive();
+    }
+
+    @Test
+    void rowsThatWereDeletedJustBeforeARestartAreFreedAfterIt() {
+        MemoryStore memory = new MemoryStore();
+        List<Span> reclaimed = new ArrayList<>();
+        byte[] row = Rows.locate(7, Key.of(1L), 0);
+        Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> switch (method.getName()) {
+            case "approximateBytes" -> ((Span) arguments[0]).contains(Space.ROWS, row) ? 1L << 30 : 0L;
+            case "reclaim" -> reclaimed.add((Span) arguments[0]);
+            default -> method.invoke(memory, arguments);
+        });
+        StoredTablets.create(
+                memory,
+                TabletDescriptor.newBuilder().setTabletId(1).setTableId(8).build());
+        World world = new World(1);
+        VirtualProcess process = world.start("tablet", Settings.defaults());
+        TabletSettings settings = TabletSettings.read(Settings.defaults());
+        ClusterClock clock = new FixedCluster(process, List.of()).clock();
+
+        var _ = new Replicas(process, clock, new StoreKeeper(process, store, settings), settings).load();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(reclaimed).singleElement().matches(span -> span.contains(Space.ROWS, row));
+        assertThat(reclaimed.getFirst().contains(Space.ROWS, Rows.locate(8, Key.of(1L), 0)))
+                .isFalse();
     }
 }

@@ -2,7 +2,7 @@ package io.minitable.tablet.storage.rocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.math.LongMath;
+import com.google.common.collect.Maps;
 import io.minitable.core.SystemError;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreException;
@@ -10,8 +10,11 @@ import io.minitable.tablet.storage.StoreOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
@@ -21,6 +24,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -46,9 +50,12 @@ final class RocksDatabase implements AutoCloseable {
     private static final Pattern FAILED_READ = Pattern.compile(
             "(?i)while (pread|prefetching|reading file|stat a file|open a file for random read|opening (a )?file for sequentially)");
 
+    private static final long UNLIMITED_BYTES = 1L << 60;
+
     private final StampedLock lock = new StampedLock();
     private final Set<Action> releases = ConcurrentHashMap.newKeySet();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final Map<Space, Boolean> compacting = new EnumMap<>(Maps.toMap(List.of(Space.values()), _ -> true));
     private final RocksTuning tuning;
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions rowOptions;
@@ -74,6 +81,9 @@ final class RocksDatabase implements AutoCloseable {
                 .toList();
         try {
             files = tuning.own(new SstFileManager(Env.getDefault()));
+            // No compaction begins before the room is known.
+            files.setMaxAllowedSpaceUsage(UNLIMITED_BYTES);
+            files.setCompactionBufferSize(UNLIMITED_BYTES);
             rocks = isDamaged
                     ? RocksDB.openReadOnly(
                             databaseOptions.setParanoidChecks(false), directory.toString(), descriptors, families)
@@ -106,12 +116,24 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     /**
-     * Inside a call: lets a compaction begin only if its output would leave room for flushes. RocksDB also fails a flush
-     * that passes the limit, so that is set beyond the end of the disk.
+     * Inside a call: lets a compaction begin only if the disk has room for as much as it reads. RocksDB would also fail a
+     * flush that passes its limit, so that is out of reach, and compactions are told to keep clear of most of it.
      */
-    void fitCompactionsIn(long freeBytes, long flushBytes) {
-        files.setCompactionBufferSize(4 * flushBytes);
-        files.setMaxAllowedSpaceUsage(LongMath.saturatedAdd(fileBytes() + 2 * flushBytes, freeBytes));
+    void fitCompactionsIn(long freeBytes, StoreOptions options) {
+        files.setCompactionBufferSize(Math.max(0, UNLIMITED_BYTES - fileBytes() - options.compactionBytes(freeBytes)));
+    }
+
+    /** Lets RocksDB begin compactions of its own choice, as it does at first, or not. For one thread at a time. */
+    void allowCompactions(Space space, boolean allowed) {
+        // A failure leaves it unknown.
+        if (!Objects.equals(compacting.remove(space), allowed)) {
+            run(open -> open.setOptions(
+                    family(space),
+                    MutableColumnFamilyOptions.builder()
+                            .setDisableAutoCompactions(!allowed)
+                            .build()));
+        }
+        compacting.put(space, allowed);
     }
 
     /** Inside a call: options for a file in the format of the rows, which the caller closes. */

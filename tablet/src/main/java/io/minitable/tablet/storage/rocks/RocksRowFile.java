@@ -1,31 +1,30 @@
 package io.minitable.tablet.storage.rocks;
 
 import io.minitable.tablet.storage.RowFile;
-import io.minitable.tablet.storage.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /** A table file, which RocksDB links into the deepest level that has a gap for it. */
 final class RocksRowFile implements RowFile {
+    private final RocksStore store;
     private final RocksDatabase database;
     private final Path path;
     private final SstFileWriter writer;
 
-    private RocksRowFile(RocksDatabase database, Path path, SstFileWriter writer) {
+    private RocksRowFile(RocksStore store, RocksDatabase database, Path path, SstFileWriter writer) {
+        this.store = store;
         this.database = database;
         this.path = path;
         this.writer = writer;
     }
 
-    static RocksRowFile create(RocksDatabase database, Path path) {
+    static RocksRowFile create(RocksStore store, RocksDatabase database, Path path) {
         return database.call(_ -> {
             try (EnvOptions writing = new EnvOptions()
                             .setBytesPerSync(RocksTuning.SYNC_BYTES)
@@ -38,7 +37,7 @@ final class RocksRowFile implements RowFile {
                     writer.close();
                     throw e;
                 }
-                return new RocksRowFile(database, path, writer);
+                return new RocksRowFile(store, database, path, writer);
             }
         });
     }
@@ -56,10 +55,7 @@ final class RocksRowFile implements RowFile {
 
     @Override
     public void ingest() {
-        try (IngestExternalFileOptions linking = new IngestExternalFileOptions().setMoveFiles(true)) {
-            database.run(
-                    rocks -> rocks.ingestExternalFile(database.family(Space.ROWS), List.of(path.toString()), linking));
-        }
+        store.ingest(database, path);
     }
 
     @Override

@@ -11,18 +11,24 @@ import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreHealth;
 import io.minitable.tablet.storage.StoreOptions;
 import io.minitable.tablet.storage.StoreSnapshot;
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
@@ -47,18 +53,24 @@ public final class RocksStore implements Store {
     private final WriteOptions withoutLog;
     private final AtomicLong rowFiles = new AtomicLong();
 
-    /** Those under way. They are what frees a full disk, and their output is far smaller than RocksDB would allow for. */
-    private final AtomicLong reclaims = new AtomicLong();
+    private final LongSupplier freeBytes;
+    private final Compactor compactor;
 
     /** Reused, as it keeps the memory of its largest batch. Guarded by this object's monitor. */
     private WriteBatch pending;
 
+    private long ingestedFiles;
     private volatile RocksDatabase database;
     private String lastScrubbedFile = "";
 
     /** Opens or creates the store. One that is too corrupt to open is set aside, as by {@link #reset}. */
     public RocksStore(Path directory, StoreOptions options) {
+        this(directory, options, directory.toFile()::getUsableSpace);
+    }
+
+    RocksStore(Path directory, StoreOptions options, LongSupplier freeBytes) {
         this.directory = directory;
+        this.freeBytes = freeBytes;
         try {
             DurableFiles.createFolders(directory);
             deleteRowFiles(directory);
@@ -68,6 +80,8 @@ public final class RocksStore implements Store {
             throw new UncheckedIOException(e);
         }
         database = openOrSetAside(directory, this.options);
+        database.run(_ -> database.fitCompactionsIn(freeBytes.getAsLong(), this.options));
+        compactor = new Compactor(this, this.options, freeBytes);
         withoutLog = new WriteOptions().setDisableWAL(true);
         pending = new WriteBatch();
     }
@@ -116,7 +130,19 @@ public final class RocksStore implements Store {
 
     @Override
     public RowFile newRowFile(Span span) {
-        return RocksRowFile.create(database, directory.resolve(rowFiles.incrementAndGet() + ROW_FILE_SUFFIX));
+        return RocksRowFile.create(this, database, directory.resolve(rowFiles.incrementAndGet() + ROW_FILE_SUFFIX));
+    }
+
+    /** Like a write, it holds this object's monitor. */
+    synchronized void ingest(RocksDatabase open, Path file) {
+        ingestedFiles++;
+        try (IngestExternalFileOptions linking = new IngestExternalFileOptions().setMoveFiles(true)) {
+            open.run(rocks -> rocks.ingestExternalFile(open.family(Space.ROWS), List.of(file.toString()), linking));
+        }
+    }
+
+    synchronized long ingestedFiles() {
+        return ingestedFiles;
     }
 
     @Override
@@ -156,18 +182,29 @@ public final class RocksStore implements Store {
 
     @Override
     public void reclaim(Span span) {
-        RocksDatabase open = database;
-        reclaims.incrementAndGet();
-        try (CompactRangeOptions compact = new CompactRangeOptions()
-                .setExclusiveManualCompaction(false)
-                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
-            open.run(rocks -> {
-                open.fitCompactionsIn(Long.MAX_VALUE, options.writeBufferBytes());
-                rocks.compactRange(open.family(span.space()), span.start(), span.end(), compact);
-            });
-        } finally {
-            reclaims.decrementAndGet();
+        compactor.reclaim(database, span);
+    }
+
+    @Override
+    public Compaction compact() {
+        return compactor.compact(database);
+    }
+
+    @Override
+    public long probe() {
+        File[] files = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"));
+        if (files == null || files.length == 0) {
+            return 0;
         }
+        try (RandomAccessFile some =
+                new RandomAccessFile(files[ThreadLocalRandom.current().nextInt(files.length)], "r")) {
+            var _ = some.getChannel()
+                    .read(ByteBuffer.allocate(1), ThreadLocalRandom.current().nextLong(some.length() + 1));
+        } catch (IOException e) {
+            // It may have been compacted away. The scrub judges those that are in use.
+            LOG.debug("A file could not be probed", e);
+        }
+        return Arrays.stream(files).mapToLong(File::length).sum();
     }
 
     @Override
@@ -202,30 +239,58 @@ public final class RocksStore implements Store {
         RocksDatabase open = database;
         return open.call(rocks -> {
             long buffers = 0;
+            long activeBytes = 0;
             long bufferedBytes = 0;
             int files = 0;
             for (ColumnFamilyHandle family : open.families()) {
                 buffers = Math.max(buffers, rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
-                bufferedBytes += rocks.getLongProperty(family, "rocksdb.cur-size-active-mem-table");
-                files = Math.max(files, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
+                activeBytes += rocks.getLongProperty(family, "rocksdb.cur-size-active-mem-table");
+                bufferedBytes += rocks.getLongProperty(family, "rocksdb.cur-size-all-mem-tables");
+                files = Math.max(files, level0Files(rocks, family));
             }
-            ColumnFamilyHandle rows = open.family(Space.ROWS);
-            long merged = rocks.getLongProperty(rows, "rocksdb.estimate-live-data-size");
-            long unmerged = rocks.getLongProperty(rows, "rocksdb.live-sst-files-size") - merged;
-            // Writes are held only for work that RocksDB means to do.
-            boolean inDebt = unmerged > RocksTuning.maxUnmergedBytes(options, merged)
-                    && rocks.getLongProperty(rows, "rocksdb.estimate-pending-compaction-bytes") > 0;
-            long freeBytes = directory.toFile().getUsableSpace();
-            open.fitCompactionsIn(reclaims.get() > 0 ? Long.MAX_VALUE : freeBytes, options.writeBufferBytes());
+            long unmerged = unmergedBytes(rocks, open.family(Space.ROWS));
+            boolean behind = RocksTuning.isCrowded(files) || isInDebt(rocks, open.family(Space.ROWS), unmerged);
+            long free = freeBytes.getAsLong();
+            open.fitCompactionsIn(free, options);
+            // RocksDB would soon flush by itself.
+            boolean crammed =
+                    !StoreHealth.hasRoomToFlush(bufferedBytes, free) && activeBytes >= options.writeBufferBytes() / 2;
             return new StoreHealth(
-                    RocksTuning.backlog(buffers, files, inDebt),
+                    crammed ? StoreHealth.Backlog.FULL : RocksTuning.backlog(buffers, files, behind),
                     buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20)
                             + " MB to merge",
-                    bufferedBytes >= options.writeBufferBytes(),
+                    behind,
+                    activeBytes >= Math.min(options.writeBufferBytes(), free / 4),
+                    bufferedBytes,
+                    rocks.getLongProperty(open.family(Space.CHANGES), "rocksdb.live-sst-files-size"),
                     diskId,
                     open.fileBytes(),
-                    freeBytes);
+                    free);
         });
+    }
+
+    /** Whether writes are held for the compactions of this space. */
+    boolean isBehind(Space space) {
+        RocksDatabase open = database;
+        return open.call(rocks -> RocksTuning.isCrowded(level0Files(rocks, open.family(space)))
+                || (space == Space.ROWS
+                        && isInDebt(rocks, open.family(space), unmergedBytes(rocks, open.family(space)))));
+    }
+
+    private static int level0Files(RocksDB rocks, ColumnFamilyHandle family) throws RocksDBException {
+        return Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0"));
+    }
+
+    private static long unmergedBytes(RocksDB rocks, ColumnFamilyHandle rows) throws RocksDBException {
+        return rocks.getLongProperty(rows, "rocksdb.live-sst-files-size")
+                - rocks.getLongProperty(rows, "rocksdb.estimate-live-data-size");
+    }
+
+    /** Writes are held only for work that RocksDB means to do. */
+    private boolean isInDebt(RocksDB rocks, ColumnFamilyHandle rows, long unmerged) throws RocksDBException {
+        long merged = rocks.getLongProperty(rows, "rocksdb.live-sst-files-size") - unmerged;
+        return unmerged > RocksTuning.maxUnmergedBytes(options, merged)
+                && rocks.getLongProperty(rows, "rocksdb.estimate-pending-compaction-bytes") > 0;
     }
 
     @Override
@@ -236,8 +301,8 @@ public final class RocksStore implements Store {
     @Override
     public boolean acceptsWrites() {
         // A write is the only way to learn of a failed flush: the Java binding throws before it calls a listener.
-        try {
-            write(_ -> {});
+        try (WriteBatch nothing = new WriteBatch()) {
+            database.run(rocks -> rocks.write(withoutLog, nothing));
             return true;
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.OTHER) {

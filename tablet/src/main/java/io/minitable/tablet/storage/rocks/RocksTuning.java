@@ -42,13 +42,20 @@ final class RocksTuning implements AutoCloseable {
     }
 
     /** Both levels of backlog come before the limits at which RocksDB would stall the thread that writes. */
-    static StoreHealth.Backlog backlog(long buffers, int files, boolean inDebt) {
+    static StoreHealth.Backlog backlog(long buffers, int files, boolean behind) {
         if (buffers > BACKLOGGED_WRITE_BUFFERS || files >= 2 * BACKLOGGED_LEVEL0_FILES) {
             return StoreHealth.Backlog.FULL;
         }
-        return buffers == BACKLOGGED_WRITE_BUFFERS || files >= BACKLOGGED_LEVEL0_FILES || inDebt
-                ? StoreHealth.Backlog.HIGH
-                : StoreHealth.Backlog.NONE;
+        return buffers == BACKLOGGED_WRITE_BUFFERS || behind ? StoreHealth.Backlog.HIGH : StoreHealth.Backlog.NONE;
+    }
+
+    static boolean isCrowded(int level0Files) {
+        return level0Files >= BACKLOGGED_LEVEL0_FILES;
+    }
+
+    /** The most that level 0 and the next take together. */
+    static long maxCompactionBytes(StoreOptions options) {
+        return (2 * BACKLOGGED_LEVEL0_FILES + FIRST_LEVEL_BUFFERS) * options.writeBufferBytes();
     }
 
     /**

@@ -1,0 +1,47 @@
+package io.minitable.tablet;
+
+import static io.minitable.tablet.Requests.puts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.tablet.VirtualServers.Server;
+import io.minitable.tablet.api.LocalTablet;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HungStoreTest {
+    private final VirtualServers cluster = new VirtualServers(Map.of());
+
+    @Test
+    void aStoreWhoseCompactionsHangGivesUpItsLeadersAndSaysSo() {
+        cluster.write(puts(0, 10, "a"));
+        Server hung = cluster.leader(0);
+        hung.memory().setBacklogged(true);
+        cluster.world.runFor(Duration.ofSeconds(70));
+
+        assertThat(cluster.leader(0)).isNotEqualTo(hung);
+        cluster.write(puts(10, 20, "a"));
+        assertThat(hung.role.isHealthy()).isFalse();
+        assertThat(hung.role.trouble()).contains("hangs");
+        assertThat(cluster.reports)
+                .anyMatch(report -> report.getNode().equals(hung.node()) && report.getHungMicros() > 0);
+
+        hung.memory().setBacklogged(false);
+        cluster.until(hung.role::isHealthy);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.lead(0, hung);
+    }
+
+    @Test
+    void whenEveryStoreHangsTheLeaderStays() {
+        Server leader = cluster.leader(0);
+        cluster.servers.forEach(server -> server.memory().setBacklogged(true));
+        cluster.world.runFor(Duration.ofSeconds(70));
+        Server last = cluster.leader(0);
+        for (int look = 0; look < 100; look++) {
+            cluster.world.runFor(Duration.ofMillis(70));
+            assertThat(last.holds(0, LocalTablet::leading)).isTrue();
+        }
+        assertThat(leader.role.isHealthy()).isFalse();
+    }
+}
