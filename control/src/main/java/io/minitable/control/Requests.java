@@ -191,11 +191,16 @@ final class Requests {
             doubts.add(doubt);
             outcome.thenAccept(
                     version -> loop.schedule(version == 0 ? Duration.ZERO : APPLIED_KEPT, () -> doubts.remove(doubt)));
-            withdraw(request.clone().setWithdraw(Empty.getDefaultInstance()).build(), outcome);
+            withdraw(outcome);
             return doubt;
         }
 
-        private void withdraw(OperationRequest withdrawal, CompletableFuture<Long> outcome) {
+        /** Controllers that went back in time are reminded only of this node's latest catalog, and would never know the request's. */
+        private void withdraw(CompletableFuture<Long> outcome) {
+            OperationRequest withdrawal = request.clone()
+                    .setWithdraw(Empty.getDefaultInstance())
+                    .setCatalogVersion(cluster.catalog().version())
+                    .build();
             controllers
                     .call(ControlMethods.OPERATE, withdrawal, TIMEOUT)
                     .thenCompose(response -> cluster.refreshCatalog().thenApply(_ -> response.getAppliedVersion()))
@@ -204,7 +209,7 @@ final class Requests {
                             appliedVersion = version;
                             outcome.complete(version);
                         } else {
-                            loop.schedule(PAUSE, () -> withdraw(withdrawal, outcome));
+                            loop.schedule(PAUSE, () -> withdraw(outcome));
                         }
                     });
         }
