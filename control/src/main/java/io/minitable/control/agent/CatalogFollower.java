@@ -46,6 +46,7 @@ final class CatalogFollower {
     private long savedVersion;
     private long unsavedVersion;
     private long clusterId = NodeMemory.NO_CLUSTER;
+    private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private int pollGeneration;
     private boolean reading;
     private @Nullable CompletableFuture<Catalog> nextRead;
@@ -87,6 +88,7 @@ final class CatalogFollower {
     /** Takes a heartbeat's news. A newer version means that the poll is stuck at a paused leader, or has not begun. */
     void follow(long joinedClusterId, long leaderVersion) {
         clusterId = joinedClusterId;
+        Futures.complete(joined);
         if (saved.isDone() && !isSaved()) {
             remember(remembered);
         }
@@ -114,13 +116,18 @@ final class CatalogFollower {
         nextRead = null;
         controllers
                 .call(ControlMethods.READ_CATALOG, request(false), READ_TIMEOUT)
-                .thenApply(this::accept)
+                .thenCompose(response -> untilJoined().thenApply(_ -> accept(response)))
                 .thenCompose(catalog -> saved.thenApply(_ -> catalog))
                 .whenComplete((catalog, failure) -> {
                     reading = false;
                     startRead();
                     Futures.settle(result, catalog, failure);
                 });
+    }
+
+    /** The controllers may answer a command of this node before its first heartbeat. */
+    private CompletableFuture<?> untilJoined() {
+        return joined.isDone() ? joined : CompletableFuture.anyOf(joined, loop.after(READ_TIMEOUT));
     }
 
     private void poll(int generation) {
