@@ -20,7 +20,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +34,21 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     /** The true date when every world begins. */
     public static final long EPOCH_MICROS = Micros.of(Instant.parse("2027-01-01T00:00:00Z"));
 
+    private static final Duration USUAL_WORK_TIME = Duration.ofMillis(1);
+
     private final World world;
     private final VirtualRpc rpc;
     private final Rpc routedRpc;
     private long monotonicOffsetNanos;
     private final Queue<Runnable> heldByPause = new ArrayDeque<>();
+    private final Queue<Runnable> heldByHang = new ArrayDeque<>();
+    private Predicate<String> hungWorkers = _ -> false;
     private BiConsumer<String, Throwable> onHalt;
     private long wallClockErrorMicros;
-    private long maxWorkNanos = Duration.ofMillis(1).toNanos();
+    private Function<String, Duration> maxWorkTime = _ -> USUAL_WORK_TIME;
     private @Nullable LongConsumer taskTimer;
     private final MemoryAccount memory = new MemoryAccount(HEAP_BYTES);
+    private long entropyDraws;
     private boolean running;
     private boolean onWorker;
     private boolean paused;
@@ -103,7 +110,24 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     /** Each task of a worker takes a random time up to this. */
     public void setMaxWorkTime(Duration limit) {
-        maxWorkNanos = limit.toNanos();
+        setMaxWorkTime(_ -> true, limit);
+    }
+
+    /** The same for the workers with such names, while the others are as quick as usual. */
+    public void setMaxWorkTime(Predicate<String> names, Duration limit) {
+        maxWorkTime = name -> names.test(name) ? limit : USUAL_WORK_TIME;
+    }
+
+    /** The workers with such names begin and end no task until {@link #endHang}, as on a disk that does not answer. */
+    public void hangWorkers(Predicate<String> names) {
+        hungWorkers = hungWorkers.or(names);
+    }
+
+    public void endHang() {
+        hungWorkers = _ -> false;
+        while (!heldByHang.isEmpty()) {
+            run(heldByHang.remove());
+        }
     }
 
     /** Tells the consumer how many real nanoseconds each task of the loop took, which has no effect on virtual time. */
@@ -178,10 +202,10 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         return world.nowNanos() + monotonicOffsetNanos;
     }
 
-    /** Two worlds of one seed differ in it once their timing does. */
+    /** Two worlds of one seed differ in it once their timing does, and so do two draws of one instant. */
     @Override
     public long entropy() {
-        return new SplittableRandom(self().getId() ^ nanoTime()).nextLong();
+        return new SplittableRandom(self().getId() ^ nanoTime()).nextLong() + entropyDraws++;
     }
 
     @Override
@@ -191,7 +215,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     @Override
     public Worker newWorker(String name, int threads) {
-        return new VirtualWorker(threads == 1);
+        return new VirtualWorker(name, threads == 1);
     }
 
     @Override
@@ -236,22 +260,25 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     /** A task runs at one instant and its result arrives at a later one, so a crash can fall between the two. */
     private final class VirtualWorker implements Worker {
+        private final String name;
         private final boolean ordered;
         private long busyUntilNanos;
 
-        VirtualWorker(boolean ordered) {
+        VirtualWorker(String name, boolean ordered) {
+            this.name = name;
             this.ordered = ordered;
         }
 
         @Override
         public <T> CompletableFuture<T> call(Callable<T> task) {
+            long maxWorkNanos = maxWorkTime.apply(name).toNanos();
             long waitNanos = ordered ? Math.max(0, busyUntilNanos - world.nowNanos()) : 0;
             long startNanos = waitNanos + random().nextLong(maxWorkNanos / 2 + 1);
             long endNanos = startNanos + random().nextLong(maxWorkNanos / 2 + 1);
             busyUntilNanos = world.nowNanos() + endNanos;
             CompletableFuture<T> outcome = new CompletableFuture<>();
             CompletableFuture<T> result = new CompletableFuture<>();
-            schedule(Duration.ofNanos(startNanos), () -> {
+            unlessHung(startNanos, () -> {
                 onWorker = true;
                 try {
                     outcome.complete(task.call());
@@ -259,10 +286,18 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
                     outcome.completeExceptionally(thrown);
                 }
             });
-            schedule(
-                    Duration.ofNanos(endNanos),
-                    () -> outcome.whenComplete((value, thrown) -> Futures.settle(result, value, thrown)));
+            unlessHung(endNanos, () -> outcome.whenComplete((value, thrown) -> Futures.settle(result, value, thrown)));
             return result;
+        }
+
+        private void unlessHung(long delayNanos, Runnable step) {
+            schedule(Duration.ofNanos(delayNanos), () -> {
+                if (hungWorkers.test(name)) {
+                    heldByHang.add(step);
+                } else {
+                    step.run();
+                }
+            });
         }
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.lab.sim;
 import com.google.common.collect.Iterables;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
+import io.minitable.lab.sim.history.Interval;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
@@ -37,11 +38,6 @@ final class Disasters {
         DAMAGE,
         FORCE_TABLETS,
         FORCE_CONTROLLERS;
-
-        /** Whether it is what the operator is told to do, and so has to end in a whole cluster. */
-        boolean isRemedy() {
-            return this == FORCE_TABLETS || this == FORCE_CONTROLLERS;
-        }
 
         @Override
         public String toString() {
@@ -86,6 +82,7 @@ final class Disasters {
         }
         run.command();
         Catalog before = cluster.catalog();
+        long copiedNanos = world.nowNanos();
         boolean atOneInstant = random.nextBoolean();
         Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
         for (SimulatedNode victim : victims) {
@@ -93,7 +90,7 @@ final class Disasters {
             world.runFor(Duration.ofMillis(atOneInstant ? 0 : random.nextInt(500)));
         }
         run.steps(random.nextInt(1, 10));
-        restore(backups, before);
+        restore(backups, before, copiedNanos);
     }
 
     /** Servers were given up, and empty ones took their addresses. Then their own disks turn up again. */
@@ -101,6 +98,7 @@ final class Disasters {
         NodeRole role =
                 Faults.any(List.of(NodeRole.CONTROLLER, NodeRole.TABLET, NodeRole.TABLET, NodeRole.SAMPLE), random);
         Catalog before = cluster.catalog();
+        long copiedNanos = world.nowNanos();
         Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
         for (SimulatedNode victim : some(cluster.nodes(role), 1)) {
             victim.crash();
@@ -108,18 +106,20 @@ final class Disasters {
             victim.wipe();
             run.settle();
         }
-        restore(backups, before);
+        restore(backups, before, copiedNanos);
     }
 
-    private void restore(Map<SimulatedNode, SimulatedNode.Backup> backups, Catalog before) {
+    private void restore(Map<SimulatedNode, SimulatedNode.Backup> backups, Catalog before, long copiedNanos) {
         run.settle();
         run.stopLoad();
         world.runFor(UNTIL_WITNESSED);
         List<SimulatedNode> victims = List.copyOf(backups.keySet());
         begin("restore", victims);
+        Interval undone = new Interval(copiedNanos, world.nowNanos());
+        rescuer.expectRestore(victims, undone);
         boolean controllersForget = victims.containsAll(cluster.nodes(NodeRole.CONTROLLER));
         if (controllersForget && victims.stream().anyMatch(victim -> victim.role() == NodeRole.TABLET)) {
-            excuseWhatNoSurvivorKnows(before, victims);
+            excuseWhatNoSurvivorKnows(before, victims, undone);
         }
         Consumer<SimulatedNode> stop = anyStop();
         (random.nextBoolean() && !controllersForget ? cluster.nodes() : victims).forEach(stop);
@@ -133,8 +133,8 @@ final class Disasters {
         }
     }
 
-    /** Only replicas know lineages. A key is excused if all that it has, of its tablet and of its samples, go back. */
-    private void excuseWhatNoSurvivorKnows(Catalog before, List<SimulatedNode> victims) {
+    /** Only replicas know lineages. A key's undone writes are excused if all that it has, of its tablet and of its samples, go back. */
+    private void excuseWhatNoSurvivorKnows(Catalog before, List<SimulatedNode> victims, Interval undone) {
         Catalog now = cluster.catalog();
         List<TabletRoute> routes =
                 cluster.tablets().stream().map(TabletListing::getRoute).toList();
@@ -149,7 +149,7 @@ final class Disasters {
                     .filter(route -> route.getTableId() == table.id())
                     .filter(route -> !victims.containsAll(nodes(route.getReplicasList())))
                     .forEach(route -> known.put(Messages.range(route.getKeys()), true));
-            known.gaps(KeyRange.ALL).forEach(keys -> rescuer.excuses().add(table.id(), keys));
+            known.gaps(KeyRange.ALL).forEach(keys -> rescuer.excuses().addUnwitnessed(table.id(), keys, undone));
         }
     }
 
@@ -164,6 +164,7 @@ final class Disasters {
             victims.addAll(some(cluster.nodes(NodeRole.CONTROLLER), 2));
         }
         begin("damage", victims);
+        rescuer.expectDamage(victims);
         victims.forEach(anyStop());
         for (SimulatedNode victim : victims) {
             for (int hit = random.nextInt(3); hit >= 0; hit--) {
@@ -235,7 +236,7 @@ final class Disasters {
     private void begin(String what, List<SimulatedNode> victims) {
         run.checkSoFar();
         run.note(what + " " + victims.stream().map(SimulatedNode::name).toList());
-        rescuer.expect(victims);
+        rescuer.begin();
     }
 
     private Consumer<SimulatedNode> anyStop() {

@@ -59,7 +59,10 @@ final class Faults {
         HOLD_MESSAGES,
         STALE_RETRIES,
         WRONG_DATE,
+        LITTLE_BANDWIDTH,
         SLOW_DISK,
+        SLOW_DISKS_EVERYWHERE,
+        HUNG_DISK,
         FULL_DISK,
         FLUSH,
         ROLL_BACK,
@@ -132,6 +135,12 @@ final class Faults {
             case SLOW_DISK ->
                 (random.nextBoolean() ? List.of(node) : cluster.nodes(NodeRole.TABLET))
                         .forEach(slow -> slow.process().setMaxWorkTime(Duration.ofMillis(random.nextInt(400))));
+            case SLOW_DISKS_EVERYWHERE ->
+                cluster.nodes().stream()
+                        .filter(_ -> random.nextInt(5) > 0)
+                        .forEach(slow -> slow.process().setMaxWorkTime(Duration.ofMillis(random.nextInt(200, 2000))));
+            case HUNG_DISK -> node.hangDisk(random.nextBoolean());
+            case LITTLE_BANDWIDTH -> network.setBytesPerSecond(random.nextInt(2_000, 50_000));
             case FULL_DISK -> fillDisk(node);
             case FLUSH -> flushAndBackUp();
             case ROLL_BACK -> rollBack(node);
@@ -143,22 +152,6 @@ final class Faults {
             case CORRUPT -> corrupt(node);
         }
         return kind.name().toLowerCase(Locale.ROOT) + " " + node.name();
-    }
-
-    /** Cuts one node's links to all the nodes of a role, inwards, outwards or both ways, and says which. */
-    String cutLinks() {
-        String name = any(cluster.nodes(), random).name();
-        NodeRole role = any(cluster.nodes(), random).role();
-        String way = any(List.of("from", "to", "from and to"), random);
-        for (SimulatedNode other : cluster.nodes(role)) {
-            if (!other.name().equals(name) && !way.equals("to")) {
-                network.cutOneWay(other.name(), name);
-            }
-            if (!other.name().equals(name) && !way.equals("from")) {
-                network.cutOneWay(name, other.name());
-            }
-        }
-        return "cut the links of %s %s every %s".formatted(name, way, role);
     }
 
     private void stop(List<SimulatedNode> nodes, Consumer<SimulatedNode> how) {
@@ -260,7 +253,7 @@ final class Faults {
         return (!forgetting.contains(node.role()) || recover()) && forgetting.add(node.role());
     }
 
-    private static boolean votes(NodeRole role) {
+    static boolean votes(NodeRole role) {
         return role == NodeRole.TABLET || role == NodeRole.CONTROLLER;
     }
 

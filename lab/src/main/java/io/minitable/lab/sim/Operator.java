@@ -27,6 +27,7 @@ final class Operator {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final ControlClient control;
+    private final GivenUpCommands givenUp;
     private final List<CompletableFuture<?>> commands = new ArrayList<>();
     private final Set<String> drained = new TreeSet<>();
     private List<TabletListing> tablets = List.of();
@@ -35,6 +36,11 @@ final class Operator {
         this.cluster = cluster;
         this.random = cluster.world().random();
         this.control = cluster.control();
+        this.givenUp = new GivenUpCommands(cluster, control);
+    }
+
+    GivenUpCommands givenUp() {
+        return givenUp;
     }
 
     /** Gives one command, and says which. */
@@ -42,7 +48,7 @@ final class Operator {
         var _ = control.listTablets().thenAccept(listed -> tablets = listed);
         Key key = Key.of(random.nextLong(1, Workload.KEYS));
         Rate rate = Rate.parse(RATES.get(random.nextInt(RATES.size())));
-        return switch (random.nextInt(18)) {
+        return switch (random.nextInt(20)) {
             case 0, 1, 2 ->
                 tablets.size() >= MAX_TABLETS
                         ? merge(key, false)
@@ -59,6 +65,7 @@ final class Operator {
             case 13, 14 -> merge(key, false);
             case 15 -> mergeWhileSegmentsAreLost(key);
             case 16 -> merge(key, true);
+            case 17, 18 -> givenUp.give();
             default -> changeScratchTable(rate);
         };
     }

@@ -1,10 +1,13 @@
 package io.minitable.lab.sim;
 
 import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.lab.sim.history.Excuses;
+import io.minitable.lab.sim.history.Interval;
 import io.minitable.protocol.KeptData;
+import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
@@ -13,6 +16,7 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +40,15 @@ final class Rescuer {
     /** The tablets as they were listed while a force was under way. Merges may have widened them since it was decided on. */
     private final Set<TabletRoute> listedDuringForces = new LinkedHashSet<>();
 
+    /** Of the forces whose notice never came, and of those that some gateway had not heard of. */
+    private final List<Runnable> openExcuses = new ArrayList<>();
+
+    private final List<SimulatedNode> damaged = new ArrayList<>();
+    private final Set<Long> recoveredIds = new HashSet<>();
+    private final List<LostWrites> newLosses = new ArrayList<>();
+    private final Set<LostWrites> lossesSeen = new HashSet<>();
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private Optional<Interval> undone = Optional.empty();
     private boolean sourceMayGoBack;
 
     Rescuer(SimulatedCluster cluster, Consumer<String> note) {
@@ -48,26 +61,72 @@ final class Rescuer {
         return excuses;
     }
 
-    /** From now on a node may halt, since that is a refusal and a report. */
-    void expect(List<SimulatedNode> victims) {
-        sourceMayGoBack = victims.stream().anyMatch(victim -> victim.role() == NodeRole.TABLET);
+    /** The disaster is about to strike. What is listed so far says nothing of it. */
+    void begin() {
         tablesBefore.addAll(cluster.catalog().tables());
-        cluster.nodes().forEach(node -> node.allowHalts(true));
+        cluster.lostWrites().forEach(loss -> lossesSeen.add(essence(loss)));
+        watchLosses();
     }
 
-    /** A force that is not refused warns that it may lose writes. */
+    void expectDamage(List<SimulatedNode> victims) {
+        damaged.addAll(victims);
+    }
+
+    /** One tablet server that goes back loses nothing, unless its arbiters go with it. */
+    void expectRestore(List<SimulatedNode> victims, Interval interval) {
+        sourceMayGoBack = victims.stream().anyMatch(victim -> victim.role() == NodeRole.TABLET)
+                && victims.stream()
+                                .filter(victim -> Faults.votes(victim.role()))
+                                .count()
+                        > 1;
+        undone = Optional.of(interval).filter(_ -> sourceMayGoBack);
+    }
+
+    /** A force excuses what its notice gives up, and one that is refused nothing. */
     CompletableFuture<?> force(TabletRoute route, boolean acceptEmpty) {
-        sourceMayGoBack = true;
         CompletableFuture<String> forced = cluster.control().forceTablet(route.getTabletId(), acceptEmpty);
         world.schedule(LIFE_OF_A_COMMAND.toNanos(), () -> forced.cancel(false));
+        listedDuringForces.add(route);
         listUntil(forced);
         return forced.handle((notice, failure) -> {
             note.accept("force of tablet " + route.getTabletId() + ": " + (failure == null ? notice : failure));
-            if (failure == null || !MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
-                excuses.add(route.getTableId(), Messages.range(route.getKeys()));
+            if (failure == null) {
+                excuse(route, new ForceNotice(notice));
+            } else if (!MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
+                openExcuses.add(() -> excuseWithoutNotice(route));
             }
             return true;
         });
+    }
+
+    private void excuse(TabletRoute forced, ForceNotice notice) {
+        sourceMayGoBack = true;
+        Runnable excuse = () -> listedDuringForces.stream()
+                .filter(route -> route.getTabletId() == forced.getTabletId())
+                .flatMap(route -> notice.losses(Messages.range(route.getKeys())).stream())
+                .distinct()
+                .forEach(loss ->
+                        excuses.addReported(forced.getTableId(), loss.keys(), loss.afterTimestamp(), world.nowNanos()));
+        if (notice.namesUntoldGateways()) {
+            openExcuses.add(excuse);
+        } else {
+            excuse.run();
+        }
+    }
+
+    /** Only the controllers' log has the time then. The catalog shows which tablets were given up, if the table is still there. */
+    private void excuseWithoutNotice(TabletRoute forced) {
+        Optional<Catalog.Table> table = cluster.catalog().table(forced.getTableId());
+        for (TabletRoute route : listedDuringForces) {
+            if (route.getTableId() == forced.getTableId()
+                    && table.map(found -> found.descriptor()
+                                    .getAbandonedTabletIdsList()
+                                    .contains(route.getTabletId()))
+                            .orElse(true)) {
+                sourceMayGoBack = true;
+                excuses.addReported(route.getTableId(), Messages.range(route.getKeys()), 0, world.nowNanos());
+            }
+        }
     }
 
     private void listUntil(CompletableFuture<?> end) {
@@ -82,7 +141,7 @@ final class Rescuer {
     void forceControllers(SimulatedNode survivor) {
         survivor.controller().forceToken().ifPresent(token -> {
             note.accept("force the controllers from " + token);
-
+            cluster.nodes(NodeRole.CONTROLLER).forEach(node -> node.allowHaltAsReplaced(!node.equals(survivor)));
             survivor.stop();
             survivor.reviveWith(Map.of("controller.force_recovery", token));
         });
@@ -93,9 +152,8 @@ final class Rescuer {
         for (int round = 0; round < ROUNDS; round++) {
             cluster.heal();
             boolean whole = cluster.holdsWithin(PATIENCE, () -> Simulation.staysWhole(cluster));
-            noteLosses();
             if (whole && !recoverForgottenTables()) {
-                cluster.nodes().forEach(node -> node.allowHalts(false));
+                cluster.nodes().forEach(node -> node.allowHaltAsReplaced(false));
                 return true;
             }
             if (!whole) {
@@ -104,6 +162,13 @@ final class Rescuer {
             }
         }
         return false;
+    }
+
+    /** The one end that the manual has no other remedy for: the disk of every controller is damaged, and none has any state left. */
+    boolean needsABackup() {
+        return cluster.nodes(NodeRole.CONTROLLER).stream()
+                .allMatch(node ->
+                        damaged.contains(node) && node.controller().forceToken().isEmpty());
     }
 
     private void remedy() {
@@ -149,6 +214,7 @@ final class Rescuer {
         boolean any = false;
         for (KeptData kept : keptData()) {
             if (kept.getTableId() != 0) {
+                recoveredIds.add(kept.getTableId());
                 any |= world.await(cluster.control()
                         .recoverTable(kept.getTableId(), "recovered_" + kept.getTableId())
                         .handle((_, failure) -> {
@@ -165,20 +231,48 @@ final class Rescuer {
         return world.await(cluster.control().listKeptData().exceptionally(_ -> List.of()));
     }
 
-    /** Excuses the keys that are listed as lost, and those of the tablets that forces have given up. */
-    void noteLosses() {
-        Catalog catalog = cluster.catalog();
-        for (TabletRoute route : listedDuringForces) {
-            catalog.table(route.getTableId())
-                    .filter(table ->
-                            table.descriptor().getAbandonedTabletIdsList().contains(route.getTabletId()))
-                    .ifPresent(table -> excuses.add(table.id(), Messages.range(route.getKeys())));
+    private void watchLosses() {
+        if (!finished.isDone()) {
+            var _ = cluster.listLostWrites().thenAccept(this::excuse);
+            world.schedule(LISTING_INTERVAL.toNanos(), this::watchLosses);
         }
-        cluster.lostWrites().forEach(loss -> excuses.add(loss.getTableId(), Messages.range(loss.getKeys())));
     }
 
-    boolean sourceMayGoBack() {
-        return sourceMayGoBack;
+    private void excuse(List<LostWrites> listed) {
+        for (LostWrites loss : listed) {
+            if (lossesSeen.add(essence(loss))) {
+                newLosses.add(loss);
+                note.accept("listed as lost: the writes to %s of table %d after %s"
+                        .formatted(
+                                Messages.range(loss.getKeys()), loss.getTableId(), Micros.toInstant(loss.getFrom())));
+                // Unless disks went back, only a force loses writes, and its notice alone has to be true.
+                if (undone.isPresent() || recoveredIds.contains(loss.getTableId())) {
+                    excuses.addReported(
+                            loss.getTableId(), Messages.range(loss.getKeys()), loss.getFrom(), world.nowNanos());
+                }
+            }
+        }
+    }
+
+    /** What witnesses add to a loss, without widening it, makes it no new one. */
+    private static LostWrites essence(LostWrites loss) {
+        return loss.toBuilder().clearNotes().build();
+    }
+
+    /** Completes the excuses, once the cluster is whole. */
+    void finish() {
+        finished.complete(null);
+        excuse(cluster.lostWrites());
+        List.copyOf(openExcuses).forEach(Runnable::run);
+    }
+
+    /** Nothing tells whether a table took writes before its drop was forgotten, so one that is recovered may list a loss. */
+    void requireNoFalseLoss() {
+        for (LostWrites loss : newLosses) {
+            if (!sourceMayGoBack && !recoveredIds.contains(loss.getTableId())) {
+                throw new AssertionError("a loss was reported, though nothing was lost: " + loss);
+            }
+        }
     }
 
     /** Only the scratch table is ever dropped, perhaps before anyone could notice what it had lost. */
@@ -192,9 +286,7 @@ final class Rescuer {
             if (!table.name().equals(Operator.SCRATCH_TABLE) && !kept.contains(table.id())) {
                 throw new AssertionError("the table " + table.name() + " has vanished without a report");
             }
-            if (sourceMayGoBack) {
-                excuses.add(table.id(), KeyRange.ALL);
-            }
+            undone.ifPresent(interval -> excuses.addUnwitnessed(table.id(), KeyRange.ALL, interval));
         }
     }
 }

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -96,10 +97,14 @@ public final class SimulatedCluster {
 
     /** The losses that the controllers list, or none if they do not answer. It takes virtual time. */
     public List<LostWrites> lostWrites() {
-        return world.await(new ControllerChannel(operator.process(), operator.agent())
+        return world.await(listLostWrites());
+    }
+
+    CompletableFuture<List<LostWrites>> listLostWrites() {
+        return new ControllerChannel(operator.process(), operator.agent())
                 .call(KeeperMethods.LIST_LOST_WRITES, Empty.getDefaultInstance(), Duration.ofSeconds(10))
                 .thenApply(LostWritesList::getLossesList)
-                .exceptionally(_ -> List.of()));
+                .exceptionally(_ -> List.of());
     }
 
     /** Ends every fault, except that dates stay wrong. */
@@ -107,11 +112,13 @@ public final class SimulatedCluster {
         world.network().heal();
         world.network().release();
         world.network().setConditions(VirtualNetwork.Conditions.HEALTHY);
+        world.network().setBytesPerSecond(Long.MAX_VALUE);
         for (SimulatedNode node : nodes.values()) {
             node.disks().log().setFreeBytes(Long.MAX_VALUE);
             node.disks().rows().setFreeBytes(Long.MAX_VALUE);
             node.disks().rows().setBacklogged(false);
             node.revive();
+            node.process().endHang();
             node.process().setMaxWorkTime(Duration.ofMillis(1));
         }
     }

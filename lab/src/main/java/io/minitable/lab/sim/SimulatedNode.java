@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.search.Search;
 import io.minitable.control.ControllerRole;
 import io.minitable.control.agent.NodeAgent;
-import io.minitable.core.MinitableException;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.replication.disk.Bookmark;
@@ -19,12 +18,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node with one role, through all its lives. */
 public final class SimulatedNode {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
+    private static final Pattern WRITERS = Pattern.compile(".*-(log-write|arbiter|memory|flush|aside)");
 
     private final SimulatedCluster cluster;
     private final NodeRole role;
@@ -102,8 +103,8 @@ public final class SimulatedNode {
         return (ControllerRole) life.role();
     }
 
-    /** Allows the halts that refuse a second history. Any other fails the run. */
-    void allowHalts(boolean allowed) {
+    /** Allows the one halt that the manual describes: that of a controller which a force has replaced. Any other fails the run. */
+    void allowHaltAsReplaced(boolean allowed) {
         mayHalt = allowed;
     }
 
@@ -113,8 +114,7 @@ public final class SimulatedNode {
     }
 
     private void halt(String reason, Throwable cause) {
-        boolean explained = cause instanceof MinitableException || reason.startsWith("the consensus of group");
-        if (!mayHalt || !explained) {
+        if (!mayHalt || !reason.startsWith("the controllers were forced at")) {
             cluster.world().fail(name() + " halted: " + reason, cause);
         }
         LOG.error("{} halted: {}", name(), reason, cause);
@@ -178,6 +178,19 @@ public final class SimulatedNode {
     public void pause() {
         paused = process().isAlive();
         process().pause();
+    }
+
+    /** Its writes to disk wait until the cluster is healed, or the process ends. Reads may go on, as from a cache. */
+    public void hangDisk(boolean readsToo) {
+        process()
+                .hangWorkers(name -> readsToo
+                        ? !name.equals("placement")
+                        : WRITERS.matcher(name).matches());
+    }
+
+    /** Each write to disk takes up to this, until the cluster is healed or the process ends. */
+    public void slowSyncs(Duration longest) {
+        process().setMaxWorkTime(WRITERS.asMatchPredicate(), longest);
     }
 
     public void setDateError(Duration error) {

@@ -17,10 +17,9 @@ import java.util.stream.IntStream;
 
 /**
  * One seed: load under random faults and commands, then healing, a demand for progress, and the checks. One seed in
- * four also has disasters, after which every answer has to be right, or its loss reported.
+ * four also has disasters, after which the cluster has to become whole, and every answer to be right or its loss reported.
  */
 public final class Simulation {
-    private static final Duration LASTING_CUT = Duration.ofSeconds(10);
     private static final int STEPS = 40;
     private static final int STEPS_AROUND_A_DISASTER = 8;
 
@@ -94,25 +93,23 @@ public final class Simulation {
         startLoad();
         steps(STEPS);
         settle();
+        Ordeals ordeals = new Ordeals(cluster, workload, this::note);
         if (world.network().hasRelays()) {
-            outlastCut();
+            ordeals.outlastCut();
+            settle();
         }
+        ordeals.outlastBadHardware();
+        settle();
         workload.finish();
-        requireNoNewLoss(0);
+        operator.givenUp().check();
+        if (!cluster.lostWrites().isEmpty()) {
+            throw new AssertionError("a loss was reported, though nothing was lost: " + cluster.lostWrites());
+        }
         if (cluster.nodes().stream()
                 .flatMap(node -> node.disks().samples().aside().stream())
                 .anyMatch(aside -> aside.defect() == Defect.LOST_HISTORY)) {
             throw new AssertionError("a sample was set aside, though nothing was lost");
         }
-    }
-
-    /** Cuts links of a whole cluster, and demands progress while they stay cut. */
-    private void outlastCut() {
-        workload.stop();
-        cluster.catalog().tables().forEach(table -> workload.awaitFresh(table.name()));
-        note(faults.cutLinks());
-        workload.requireProgressFor(LASTING_CUT);
-        settle();
     }
 
     private void runDisasters() {
@@ -125,6 +122,7 @@ public final class Simulation {
             if (!runDisaster()) {
                 return;
             }
+            operator.givenUp().forget();
             workload.startOver();
             faults = new Faults(cluster);
         }
@@ -133,28 +131,24 @@ public final class Simulation {
 
     /** Says whether the cluster has become whole again. */
     private boolean runDisaster() {
-        int lossesBefore = cluster.lostWrites().size();
         Rescuer rescuer = new Rescuer(cluster, this::note);
         Disasters.Kind kind = new Disasters(this, cluster, rescuer).strike();
         faults.spareDisks();
         steps(random.nextInt(STEPS_AROUND_A_DISASTER));
         endFaults();
         boolean whole = rescuer.rescue();
-        if (!whole && kind.isRemedy()) {
-            throw new AssertionError("the cluster did not become whole after " + kind + cluster.describe());
-        }
         if (whole) {
             settle();
             workload.readEverything();
             rescuer.accountForTables();
+        } else if (!rescuer.needsABackup()) {
+            throw new AssertionError("the cluster did not become whole after " + kind + cluster.describe());
         }
-        rescuer.noteLosses();
+        rescuer.finish();
         workload.check(rescuer.excuses());
-        if (!rescuer.sourceMayGoBack()) {
-            requireNoNewLoss(lossesBefore);
-        }
+        rescuer.requireNoFalseLoss();
         String outcome = !whole ? "refused" : rescuer.excuses().coversAnyKey() ? "reported" : "right";
-        note(kind + " ends " + outcome + (whole ? "" : cluster.describe()));
+        note(kind + " ends " + outcome);
         outcomes.merge("simulation.disasters " + kind + " " + outcome, 1.0, Double::sum);
         return whole;
     }
@@ -203,12 +197,7 @@ public final class Simulation {
 
     void checkSoFar() {
         workload.check(new Excuses());
-    }
-
-    private void requireNoNewLoss(int lossesBefore) {
-        if (cluster.lostWrites().size() > lossesBefore) {
-            throw new AssertionError("a loss was reported, though nothing was lost: " + cluster.lostWrites());
-        }
+        operator.givenUp().check();
     }
 
     private Summary summary() {

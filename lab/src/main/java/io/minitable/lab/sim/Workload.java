@@ -20,6 +20,7 @@ import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -35,8 +36,8 @@ public final class Workload {
     /** The keys are the numbers below this. */
     public static final int KEYS = 64;
 
-    private static final long FRESH_MICROS = 1_000_000;
-    private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(5);
+    static final Duration FRESH = Duration.ofSeconds(1);
+
     private static final Duration LONGEST_SAMPLE_READ = Duration.ofSeconds(4);
 
     private final SimulatedCluster cluster;
@@ -108,8 +109,8 @@ public final class Workload {
         check(new Excuses());
     }
 
-    /** Over and over for this time, each gateway has to write every key, and then read a fresh watermark above its writes. */
-    public void requireProgressFor(Duration time) {
+    /** Over and over for this time, each gateway has to write every key, and then read a watermark above its writes. */
+    public void requireProgressFor(Duration time, Duration longestOutage, Duration oldestWatermark) {
         awaitIdle();
         long endNanos = world.nowNanos() + time.toNanos();
         while (world.nowNanos() < endNanos) {
@@ -118,31 +119,33 @@ public final class Workload {
             long wanted = history.acknowledgedWrites() + (long) KEYS * tables.size() * clients.size();
             clients.forEach(client -> tables.forEach(
                     table -> keys().forEach(key -> client.writers().put(table, key))));
-            requireSoon("writes", () -> history.acknowledgedWrites() == wanted);
+            requireSoon("writes", longestOutage, () -> history.acknowledgedWrites() == wanted);
             long timestamp = history.latestTimestamp();
             requireSoon(
                     "fresh watermarks",
+                    longestOutage,
                     () -> clients.stream()
                             .allMatch(client -> tables.stream()
                                     .filter(table -> !table.sampleRates().isEmpty())
                                     .allMatch(table -> world.await(client.analyst()
                                             .readWatermark(table.id())
-                                            .handle((reading, failure) ->
-                                                    failure == null && isFresh(reading, table, timestamp))))));
+                                            .handle((reading, failure) -> failure == null
+                                                    && isFresh(reading, table, timestamp, oldestWatermark))))));
             world.runFor(Duration.ofSeconds(1));
         }
     }
 
-    private void requireSoon(String what, BooleanSupplier condition) {
-        long endNanos = world.nowNanos() + LONGEST_OUTAGE.toNanos();
-        if (!cluster.holdsWithin(LONGEST_OUTAGE, condition) || world.nowNanos() > endNanos) {
-            throw new AssertionError(what + " did not resume within " + LONGEST_OUTAGE + cluster.describe());
+    void requireSoon(String what, Duration limit, BooleanSupplier condition) {
+        long endNanos = world.nowNanos() + limit.toNanos();
+        if (!cluster.holdsWithin(limit, condition) || world.nowNanos() > endNanos) {
+            throw new AssertionError(what + " did not resume within " + limit + cluster.describe());
         }
     }
 
-    private static boolean isFresh(WatermarkReading reading, Catalog.Table table, long timestamp) {
+    private static boolean isFresh(WatermarkReading reading, Catalog.Table table, long timestamp, Duration oldest) {
         long watermark = reading.watermark(table.id());
-        return watermark >= timestamp && reading.maxAgeMicros(watermark).orElse(Long.MAX_VALUE) < FRESH_MICROS;
+        return watermark >= timestamp
+                && reading.maxAgeMicros(watermark).orElse(Long.MAX_VALUE) < TimeUnit.MICROSECONDS.convert(oldest);
     }
 
     /** Checks the history so far. */
@@ -205,7 +208,7 @@ public final class Workload {
         Rate largest = Rate.parse(rates.getLast());
         return world.await(analyst.readWatermark(table.id())
                 .thenCompose(reading -> {
-                    boolean fresh = reading.isReady(table.id(), largest) && isFresh(reading, table, timestamp);
+                    boolean fresh = reading.isReady(table.id(), largest) && isFresh(reading, table, timestamp, FRESH);
                     return fresh
                             ? analyst.read(table, largest, reading.watermark(table.id()))
                             : CompletableFuture.completedFuture(false);

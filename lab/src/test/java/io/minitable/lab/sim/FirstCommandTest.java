@@ -20,7 +20,8 @@ class FirstCommandTest {
     @Test
     void itSucceedsThoughItIsAnsweredBeforeTheFirstHeartbeat() {
         cluster.awaitHealthy();
-        world.network().hold(packet -> packet.from().equals("g3") && packet.method().equals(ControlMethods.HEARTBEAT));
+        world.network()
+                .hold(packet -> packet.from().equals("g3") && packet.method().equals(ControlMethods.HEARTBEAT));
         SimulatedNode gateway = cluster.add("g3", NodeRole.GATEWAY);
 
         CompletableFuture<String> command = new ControlClient(gateway.process(), gateway.agent())

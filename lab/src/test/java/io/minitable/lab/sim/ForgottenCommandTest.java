@@ -23,7 +23,8 @@ class ForgottenCommandTest {
                 controllers.stream().map(SimulatedNode::backUp).toList();
         scene.world.await(gateway.createRole(role("before")));
         scene.network.hold(packet -> packet.message() instanceof OperationRequest request
-                && (request.hasWithdraw() || request.getChangeCatalog().getCreateRole().getName().equals("doubtful")));
+                && (request.hasWithdraw()
+                        || request.getChangeCatalog().getCreateRole().getName().equals("doubtful")));
         CompletableFuture<String> doubtful = gateway.createRole(role("doubtful"));
         scene.runUntil(() -> scene.network.heldCount() > 0);
         doubtful.cancel(false);

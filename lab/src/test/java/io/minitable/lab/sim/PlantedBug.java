@@ -48,7 +48,35 @@ enum PlantedBug {
     A_SAMPLE_TAKING_A_SECOND_HISTORY(Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
             Runs.DISASTERS, "control.keeper.HistoryKeeper", "!abandonedIds.contains(tabletId)", "false"),
-    EVERY_LEADER_ON_ONE_BRANCH(Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1");
+    EVERY_LEADER_ON_ONE_BRANCH(Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
+    A_COMMAND_THAT_IS_NEVER_WITHDRAWN("control.Requests", "!request.hasPermit() || isShown", "true"),
+    A_HUNG_DISK_GOING_UNNOTICED(
+            "replication.log.SharedLog",
+            "public Duration hungFor() {",
+            "public Duration hungFor() { if (true) return Duration.ZERO;"),
+    CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
+            "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY("replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+    A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
+            Runs.DISASTERS,
+            "control.leader.ForcedRecovery",
+            "Micros.toInstant(completeUntil)",
+            "Micros.toInstant(term.state().clock().getCeilingMicros())"),
+    A_LISTED_LOSS_BEGINNING_TOO_LATE(
+            Runs.DISASTERS,
+            "control.keeper.HistoryKeeper",
+            "loss.setNoticedAt(noticedAt)",
+            "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
+    RESTORED_CONTROLLERS_HALTING(
+            Runs.DISASTERS,
+            "control.leader.Reminders",
+            "LOG.error(",
+            "if (true) throw term.environment().halt(\"it went back\", SqlState.CONFIGURATION_ERROR.error(\"\")); LOG.error("),
+    A_TABLET_THAT_WENT_BACK_AND_CANNOT_BE_FORCED(
+            Runs.DISASTERS,
+            "control.leader.ForcedRecovery",
+            "if (hasLeader && !(",
+            "if (tablets.isBehind(entry.getTablet()) || hasLeader && !(");
 
     /** The seeds that can show a bug. */
     enum Runs {

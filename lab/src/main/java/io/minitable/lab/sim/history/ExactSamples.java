@@ -17,8 +17,12 @@ final class ExactSamples {
 
     static void check(Map<Key, KeyHistory> keys, List<SampleRead> reads) {
         keys.forEach((key, history) -> {
-            NavigableMap<Long, Version> rows = new TreeMap<>(Map.of(Long.MIN_VALUE, Version.ABSENT));
-            history.applied().forEach(write -> rows.put(write.timestamp, write.result()));
+            List<Version> absent = List.of(Version.ABSENT);
+            NavigableMap<Long, List<Attempt>> writesUntil = new TreeMap<>(Map.of(Long.MIN_VALUE, List.of()));
+            List<Attempt> applied = history.applied();
+            for (int place = 0; place < applied.size(); place++) {
+                writesUntil.put(applied.get(place).timestamp, applied.subList(0, place + 1));
+            }
             long hash = key.hash();
             Map<Rate, Boolean> sampled = new HashMap<>();
             for (SampleRead read : reads) {
@@ -28,16 +32,19 @@ final class ExactSamples {
                 check(
                         history,
                         read,
-                        read.rows().getOrDefault(key, List.of(Version.ABSENT)),
-                        belongs ? rows.floorEntry(read.at()).getValue() : Version.ABSENT);
+                        read.rows().getOrDefault(key, absent),
+                        belongs
+                                ? history.rowsAfter(
+                                        writesUntil.floorEntry(read.at()).getValue(), read.answeredNanos())
+                                : absent);
             }
         });
     }
 
-    private static void check(KeyHistory key, SampleRead read, List<Version> found, Version expected) {
+    private static void check(KeyHistory key, SampleRead read, List<Version> found, List<Version> expected) {
         // A delete leaves no trace, so one whose answer was lost may explain a missing row.
         boolean explained = found.size() == 1
-                && (found.getFirst().equals(expected)
+                && (expected.contains(found.getFirst())
                         || (!found.getFirst().exists()
                                 && key.unknownWriteExplains(read.answeredNanos(), row -> !row.exists())));
         if (!explained) {

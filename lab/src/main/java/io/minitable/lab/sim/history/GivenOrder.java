@@ -10,7 +10,7 @@ final class GivenOrder {
     static void check(KeyHistory key) {
         Map<Long, Attempt> latestByWriter = new HashMap<>();
         for (Attempt write : key.attempts) {
-            if (write.outcome == Attempt.Outcome.APPLIED) {
+            if (write.outcome == Attempt.Outcome.APPLIED && !key.mayBeLost(write)) {
                 Attempt before = latestByWriter.put(write.writer, write);
                 if (before != null && before.timestamp >= write.timestamp) {
                     throw key.violation(write + " overtook " + before);

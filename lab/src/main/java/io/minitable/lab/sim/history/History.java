@@ -129,16 +129,14 @@ public final class History {
 
     /** Throws the first {@link BrokenPromise}. */
     public void check(Excuses excuses) {
+        sampleReads.forEach(read -> read.rows().keySet().forEach(key -> key(read.tableId(), key)));
+        tables.forEach((tableId, keys) -> keys.forEach((key, history) -> history.excuse(excuses.of(tableId, key))));
         for (SampleRead read : sampleReads) {
-            read.rows().forEach((key, versions) -> {
-                if (!excuses.covers(read.tableId(), key)) {
-                    versions.forEach(version -> key(read.tableId(), key).witness(version, read.answeredNanos()));
-                }
-            });
+            read.rows()
+                    .forEach((key, versions) -> versions.forEach(
+                            version -> key(read.tableId(), key).witness(version, read.answeredNanos())));
         }
-        tables.forEach((tableId, all) -> {
-            Map<Key, KeyHistory> keys = new TreeMap<>(all);
-            keys.keySet().removeIf(key -> excuses.covers(tableId, key));
+        tables.forEach((tableId, keys) -> {
             keys.values()
                     .forEach(key -> key.reads.forEach(
                             read -> key.witness(read.version(), read.interval().answeredNanos())));

@@ -18,8 +18,8 @@ final class HonestAges {
 
     static void check(Collection<KeyHistory> keys, List<WatermarkRead> reads) {
         NavigableMap<Long, Long> firstKnownFrom = new TreeMap<>(Map.of(Long.MAX_VALUE, Long.MAX_VALUE));
-        keys.forEach(key ->
-                key.applied().forEach(write -> firstKnownFrom.merge(write.timestamp, write.knownNanos, Math::min)));
+        keys.forEach(
+                key -> key.kept().forEach(write -> firstKnownFrom.merge(write.timestamp, write.knownNanos, Math::min)));
         long firstNanos = Long.MAX_VALUE;
         for (Map.Entry<Long, Long> write : firstKnownFrom.descendingMap().entrySet()) {
             firstNanos = Math.min(firstNanos, write.getValue());

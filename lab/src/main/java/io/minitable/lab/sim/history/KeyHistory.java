@@ -12,6 +12,7 @@ public final class KeyHistory {
     final String name;
     final List<Attempt> attempts = new ArrayList<>();
     final List<Read> reads = new ArrayList<>();
+    private List<Excuses.Excuse> excuses = List.of();
 
     record Read(Interval interval, Version version) {}
 
@@ -35,6 +36,19 @@ public final class KeyHistory {
         }
     }
 
+    void excuse(List<Excuses.Excuse> given) {
+        excuses = given;
+    }
+
+    /** Whether later operations need not find this applied write. */
+    boolean mayBeLost(Attempt write) {
+        return mayBeLost(write, write.timestamp);
+    }
+
+    private boolean mayBeLost(Attempt write, long timestamp) {
+        return excuses.stream().anyMatch(excuse -> excuse.covers(timestamp, write.invokedNanos, write.knownNanos));
+    }
+
     /** Takes a read as proof that a write was applied, which has to agree with all else that is known of that write. */
     void witness(Version version, long seenNanos) {
         if (!version.exists()) {
@@ -42,16 +56,55 @@ public final class KeyHistory {
         }
         Attempt write = attempts.stream()
                 .filter(attempt -> attempt.value() == version.value())
-                .findAny()
+                .max(Comparator.comparing(attempt -> attempt.timestamp == version.timestamp()))
                 .orElseThrow(() -> violation(version + " was read, but never written"));
-        if (write.outcome == Attempt.Outcome.UNKNOWN) {
-            write.outcome = Attempt.Outcome.APPLIED;
-            write.timestamp = version.timestamp();
+        if (write.outcome != Attempt.Outcome.UNKNOWN && write.timestamp != version.timestamp()) {
+            write = repetitionOf(write, version);
         }
-        if (write.outcome != Attempt.Outcome.APPLIED || write.timestamp != version.timestamp()) {
+        write.outcome = Attempt.Outcome.APPLIED;
+        write.timestamp = version.timestamp();
+        write.knownNanos = Math.min(write.knownNanos, seenNanos);
+    }
+
+    /** A write whose first outcome was lost, with the record of it, has a second when its client sends it again. */
+    private Attempt repetitionOf(Attempt write, Version version) {
+        if (write.outcome == Attempt.Outcome.REFUSED
+                || !mayBeLost(write, version.timestamp())
+                || (write.outcome == Attempt.Outcome.APPLIED && !mayBeLost(write))) {
             throw violation(version + " was read, but its write was " + write);
         }
-        write.knownNanos = Math.min(write.knownNanos, seenNanos);
+        Attempt again = new Attempt(write.writer, write.kind, write.value(), write.ifTimestamp, write.invokedNanos);
+        attempts.add(again);
+        return again;
+    }
+
+    /**
+     * The rows that an operation which had ended by some time may find after the first writes of {@link #applied}: that of the last,
+     * and earlier ones if it is lost.
+     */
+    List<Version> rowsAfter(List<Attempt> writes, long byNanos) {
+        List<Version> rows = new ArrayList<>();
+        for (Attempt write : writes.reversed()) {
+            if (!isOfALaterHistory(write, byNanos)) {
+                rows.add(write.result());
+                if (!mayBeLost(write)) {
+                    return rows;
+                }
+            }
+        }
+        rows.add(Version.ABSENT);
+        return rows;
+    }
+
+    /** The clock may go back with the writes, so that the timestamps of a lost history lie among those of the next. */
+    boolean isOfALaterHistory(Attempt write, long thanNanos) {
+        return write.invokedNanos > thanNanos
+                && excuses.stream().anyMatch(excuse -> thanNanos <= excuse.invokedByNanos());
+    }
+
+    /** Those of {@link #applied} that nothing excuses. */
+    List<Attempt> kept() {
+        return applied().stream().filter(write -> !mayBeLost(write)).toList();
     }
 
     /** The writes that are known to have been applied, by timestamp. */
@@ -72,6 +125,7 @@ public final class KeyHistory {
 
     BrokenPromise violation(String what) {
         return new BrokenPromise(name + ": " + what
+                + excuses.stream().map(excuse -> "\n  " + excuse).collect(Collectors.joining())
                 + attempts.stream().map(attempt -> "\n  " + attempt).collect(Collectors.joining()));
     }
 }

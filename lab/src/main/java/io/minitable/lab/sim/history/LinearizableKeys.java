@@ -29,32 +29,40 @@ final class LinearizableKeys {
     }
 
     private void writes() {
-        long latestInvokedNanos = Long.MIN_VALUE;
         for (int place = 0; place < applied.size(); place++) {
             Attempt write = applied.get(place);
-            if (write.knownNanos < latestInvokedNanos
-                    || (place > 0 && applied.get(place - 1).timestamp == write.timestamp)) {
-                throw key.violation("timestamps are out of order at " + write);
-            }
-            if (!write.appliesTo(rowAfter(place - 1))
+            if (!leaves(place - 1, write.knownNanos, write::appliesTo)
                     && !key.unknownWriteExplains(write.knownNanos, write::appliesTo)) {
                 throw key.violation("the row before did not meet the condition of " + write);
             }
+        }
+        long latestInvokedNanos = Long.MIN_VALUE;
+        long latestTimestamp = 0;
+        for (Attempt write : key.kept()) {
+            if (write.knownNanos < latestInvokedNanos || write.timestamp == latestTimestamp) {
+                throw key.violation("timestamps are out of order at " + write);
+            }
             latestInvokedNanos = Math.max(latestInvokedNanos, write.invokedNanos);
+            latestTimestamp = write.timestamp;
         }
     }
 
     /** Some row that the key had during the interval has to pass the test. */
     private void read(Interval interval, Predicate<Version> test, Object what) {
         int place = applied.size() - 1;
-        while (place >= 0 && applied.get(place).knownNanos >= interval.invokedNanos()) {
+        while (place >= 0
+                && (applied.get(place).knownNanos >= interval.invokedNanos() || key.mayBeLost(applied.get(place)))) {
             place--;
         }
-        for (;
-                place < applied.size() && (place < 0 || applied.get(place).invokedNanos <= interval.answeredNanos());
-                place++) {
-            if (test.test(rowAfter(place))) {
+        if (leaves(place, interval.answeredNanos(), test)) {
+            return;
+        }
+        for (Attempt write : applied.subList(place + 1, applied.size())) {
+            boolean hasBegun = write.invokedNanos <= interval.answeredNanos();
+            if (hasBegun && test.test(write.result())) {
                 return;
+            } else if (!hasBegun && !key.isOfALaterHistory(write, interval.answeredNanos())) {
+                break;
             }
         }
         if (!key.unknownWriteExplains(interval.answeredNanos(), test)) {
@@ -62,7 +70,7 @@ final class LinearizableKeys {
         }
     }
 
-    private Version rowAfter(int place) {
-        return place < 0 ? Version.ABSENT : applied.get(place).result();
+    private boolean leaves(int place, long byNanos, Predicate<Version> test) {
+        return key.rowsAfter(applied.subList(0, place + 1), byNanos).stream().anyMatch(test);
     }
 }

@@ -1,0 +1,17 @@
+# The simulator had no hung disk, narrow link or late command
+
+**Found by** review, after independent testers (models) had found four bugs of those kinds on real processes.
+
+**Cause.** The faults were missing. Slow disks were there, but progress was demanded only after healing, so a cluster that stood still under them passed.
+
+**Fix.** Random steps now hang a disk, slow most disks, limit bandwidth, and give up commands that are held on their way (`GivenUpCommands`). Each seed without a disaster also ends with a hung disk,
+slow syncs or narrow links that last, and must make progress meanwhile (`Ordeals`).
+
+**Tried.** Lasting slow syncs at first slowed every worker. One seed in about 2,000 then took almost no writes, because its store's buffer was always behind. It passes when only the workers that write to a
+disk are slow, which is the fault that was meant. Random steps still slow them all. Undoing only the counting of late votes failed none of 200 seeds, so the planted bug undoes the candidates' pause too.
+
+**Cost.** A seed takes nearly twice as long.
+
+**Left.** The fake stores sync and hang only through their workers, so a sample server's store never hangs here. The limit on bandwidth is for each connection, not for a machine.
+
+**Test.** `PlantedBugTest` undoes the fixes of those four bugs.
