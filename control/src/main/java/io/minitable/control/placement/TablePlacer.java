@@ -168,7 +168,9 @@ public final class TablePlacer {
         return Collections.min(ids, Comparator.comparingInt(this::timesFirst));
     }
 
+    /** A server that should not lead, such as a full one, counts as having been first more often than any other. */
     private int timesFirst(long serverId) {
-        return firstPlaces.getOrDefault(serverId, 0);
+        return firstPlaces.getOrDefault(serverId, 0)
+                + (layout.holder(serverId).server.takesLeaders() ? 0 : Integer.MAX_VALUE / 2);
     }
 }

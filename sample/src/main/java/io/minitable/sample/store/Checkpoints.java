@@ -24,10 +24,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,6 +42,9 @@ final class Checkpoints {
     private static final int FORMAT_VERSION = 1;
     static final String MANIFEST = "manifest";
 
+    /** Ends the name of an empty file, which says that a band of the manifest no longer counts. */
+    private static final String DROPPED_SUFFIX = ".dropped";
+
     private final Path folder;
     private final ShardColumns columns;
     private final BlockFiles blocks;
@@ -47,6 +52,9 @@ final class Checkpoints {
 
     /** The files that the manifest on the disk may name. */
     private Set<Path> needed = new HashSet<>();
+
+    /** The blocks of each band in that manifest. */
+    private final Map<Long, Set<Path>> savedBands = new HashMap<>();
 
     /** The last manifest that was saved, without its bands. */
     private StoreManifest lastHeader = StoreManifest.getDefaultInstance();
@@ -81,12 +89,21 @@ final class Checkpoints {
     /** Opens the dictionaries and blocks of a checkpoint. It writes nothing. */
     List<BandCheckpoint> load(StoreManifest manifest, Memory memory) throws IOException {
         needed = filesOf(manifest);
+        noteBands(manifest);
+        for (long bandId : List.copyOf(savedBands.keySet())) {
+            if (Files.exists(dropMark(bandId))) {
+                forget(bandId);
+            }
+        }
         for (SavedDictionary saved : manifest.getDictionariesList()) {
             columns.dictionaries().restore(new Dictionaries.State(List.of(dictionaries.load(saved, memory)), Set.of()));
         }
         columns.dictionaries().restore(new Dictionaries.State(List.of(), Set.copyOf(manifest.getPlainColumnsList())));
         List<BandCheckpoint> bands = new ArrayList<>();
         for (SavedBand band : manifest.getBandsList()) {
+            if (!savedBands.containsKey(band.getId())) {
+                continue;
+            }
             List<Part> parts = new ArrayList<>();
             for (SavedBlock block : band.getBlocksList()) {
                 parts.add(new Part(blocks.load(block.getNumber(), block.getInBase()), visibilityOf(block)));
@@ -165,16 +182,53 @@ final class Checkpoints {
         Path file = folder.resolve(MANIFEST);
         Path draft = Files.write(folder.resolve(MANIFEST + DurableFiles.DRAFT_SUFFIX), Packed.pack(manifest));
         needed.addAll(named);
+        // If this fails, either manifest may be the one on the disk.
+        savedBands.clear();
         DurableFiles.publish(draft, file);
+        for (Path old : needed) {
+            if (old.toString().endsWith(DROPPED_SUFFIX)) {
+                Files.deleteIfExists(old);
+            }
+        }
         needed = named;
+        noteBands(manifest);
+    }
+
+    private void noteBands(StoreManifest manifest) {
+        manifest.getBandsList().forEach(band -> savedBands.put(band.getId(), blocksOf(band)));
+    }
+
+    /** Deletes the blocks of all other bands without a new manifest, for which a full disk has no room. */
+    void keepOnly(Set<Long> bandIds) throws IOException {
+        for (long bandId : List.copyOf(savedBands.keySet())) {
+            if (!bandIds.contains(bandId)) {
+                DurableFiles.syncEntryOf(Files.write(dropMark(bandId), new byte[0]));
+                forget(bandId);
+            }
+        }
+        blocks.deleteGarbage(needed);
+    }
+
+    private void forget(long bandId) {
+        needed.removeAll(Objects.requireNonNull(savedBands.remove(bandId)));
+        needed.add(dropMark(bandId));
+    }
+
+    private Path dropMark(long bandId) {
+        return folder.resolve(bandId + DROPPED_SUFFIX);
+    }
+
+    private Set<Path> blocksOf(SavedBand band) {
+        return band.getBlocksList().stream()
+                .map(block -> blocks.file(block.getNumber()))
+                .collect(toSet());
     }
 
     private Set<Path> filesOf(StoreManifest manifest) {
         Set<Path> files = new HashSet<>(manifest.getDictionariesList().stream()
                 .map(saved -> dictionaries.file(saved.getNumber()))
                 .collect(toSet()));
-        manifest.getBandsList()
-                .forEach(band -> band.getBlocksList().forEach(block -> files.add(blocks.file(block.getNumber()))));
+        manifest.getBandsList().forEach(band -> files.addAll(blocksOf(band)));
         files.add(folder.resolve(MANIFEST));
         return files;
     }

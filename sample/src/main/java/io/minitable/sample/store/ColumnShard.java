@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -310,10 +311,25 @@ public final class ColumnShard implements ShardStore {
 
             @Override
             public void close() {
+                freeDroppedBands();
                 files.checkpointEnded();
                 lease.close();
             }
         };
+    }
+
+    /** A checkpoint that was saved has done that already. */
+    private void freeDroppedBands() {
+        writing.readLock().lock();
+        try {
+            if (!closed && !damaged) {
+                checkpoints.keepOnly(Set.copyOf(bands.keySet()));
+            }
+        } catch (IOException e) {
+            LOG.warn("The files of a dropped sample stay in {} for now: {}", folder, e.getMessage());
+        } finally {
+            writing.readLock().unlock();
+        }
     }
 
     /** Applies some queued changes and merges their short blocks. Gives whether more are waiting. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +86,24 @@ class CheckpointTest {
         store.shard.dropBand(BAND);
         store.checkpoint();
         assertThat(files(".block")).isEmpty();
+    }
+
+    @Test
+    void aDroppedBandFreesItsFilesThoughNoCheckpointCanBeSavedAndMayBeFilledAgain() throws IOException {
+        store.shard.dropBand(BAND);
+        store.shard.checkpoint(Map.of()).close();
+        assertThat(files(".block")).isEmpty();
+        for (int restart = 0; restart < 2; restart++) {
+            store.reopen();
+            assertThat(store.shard.floors()).isEmpty();
+        }
+
+        store.shard.addBand(BAND, HashBand.ALL);
+        store.snapshot(0, KEYS);
+        Moment refilled = store.moment();
+        store.checkpoint();
+        store.reopen();
+        store.assertHas(refilled);
     }
 
     @ParameterizedTest
