@@ -9,12 +9,13 @@
 **Fix.** A mutation's refusal is remembered in the tablet's retry records, on all replicas. A request that is turned away whole, for overload, a full disk or another leader,
 is not in the log. For those, attempts are numbered, and a server gives a copy of an attempt the answer of the original (`RepeatedAttempts`).
 
-**Options that lost.** Logging every refusal would have an overloaded server do more work, and a full one use up the room that deletes need.
+That memory ends with a restart, or after a few thousand attempts, and a copy was then judged anew. So each attempt also carries a random ticket of its server, which expires together with the answers.
+A copy cannot get a new ticket, and a client can.
 
-**Cost.** A field in each request, and up to 4,096 answers in each tablet server's memory.
+**Options that lost.** Logging every refusal would have an overloaded server do more work, and a full one use up the room that deletes need. A time in place of the ticket would need no round trip, but would rest on the clock across a restart.
 
-**What is left.** A copy of an attempt that was turned away whole is judged anew after its server has restarted, or has turned away 4,096 more, unless the client has since written to that range. So the simulator still
-takes refusals as uncertain in runs that repeat packets.
+**Cost.** Two fields in each request, and protocol version 4. A few thousand answers in each tablet server's memory. A client's first write to a server that it has not met, or that has restarted, takes one more round trip.
 
-**Test.** `ClientWritesTest.aCopyOfAnUpdateThatWasTooLargeIsRefusedByTheNextLeaderToo` and `aCopyOfAnAttemptThatWasTurnedAwayIsTurnedAwayAndARetryIsNot`.
-`aCopyOfAnAttemptThatWasTurnedAwayIsNotAppliedAfterARestart` is expected to fail.
+**What is left.** A server that is restored with its memory has its old tickets again, without the answers that it gave since.
+
+**Tests.** In `ClientWritesTest`: `aCopyOfAnUpdateThatWasTooLargeIsRefusedByTheNextLeaderToo`, and the three that begin with `aCopyOfAnAttemptThatWasTurnedAway`.

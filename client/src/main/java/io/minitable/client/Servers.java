@@ -21,6 +21,10 @@ final class Servers {
 
     final class Server {
         final String address;
+
+        /** What it last asked that writes carry. */
+        long ticket;
+
         private long lastSentNanos;
         private long lastHeardNanos;
 

@@ -142,9 +142,14 @@ final class WriteDelivery {
             attempt.addMutations(write.toMutation());
         }
         NodeRef node = route.target();
+        Servers.Server server = servers.at(node.getAddress());
+        attempt.setTicket(server.ticket);
         part.attempts
                 .ask(route, TabletMethods.WRITE, attempt.build(), Attempts.PATIENCE)
                 .whenComplete((response, callFailure) -> {
+                    if (callFailure == null) {
+                        server.ticket = response.getTicket();
+                    }
                     Throwable failure = routes.outcome(route, callFailure);
                     if (failure != null) {
                         MinitableException error = MinitableException.from(failure);
@@ -157,6 +162,8 @@ final class WriteDelivery {
                                         part.inDoubt || leavesDoubt(error),
                                         part.attempts),
                                 error);
+                    } else if (response.getTicketExpired()) {
+                        route(part);
                     } else if (response.hasRedirect()) {
                         MinitableException error = Attempts.redirected(response.getRedirect());
                         routes.missed(route, node, response.getRedirect(), error);

@@ -172,7 +172,7 @@ class ClientWritesTest {
 
     @Test
     void aCopyOfAnAttemptThatWasTurnedAwayIsTurnedAwayAndARetryIsNot() {
-        WriteRequest.Builder put = cluster.next(Requests.puts(0, 1, "a")).toBuilder();
+        WriteRequest.Builder put = firstAttempt().toBuilder();
         fillDisk();
         assertFails(() -> cluster.write(put.setAttempt(1).build()), SqlState.DISK_FULL);
         cluster.leader(0).memory().setFreeBytes(Long.MAX_VALUE);
@@ -180,6 +180,34 @@ class ClientWritesTest {
 
         assertFails(() -> cluster.write(put.setAttempt(1).build()), SqlState.DISK_FULL);
         assertThat(cluster.write(put.setAttempt(2).build())).singleElement().matches(timestamp -> timestamp > 0);
+    }
+
+    private WriteRequest firstAttempt() {
+        WriteRequest.Builder put = cluster.next(Requests.puts(0, 1, "a")).toBuilder().setAttempt(1);
+        return put.setTicket(cluster.call(cluster.leader(0), TabletMethods.WRITE, put.build())
+                        .getTicket())
+                .build();
+    }
+
+    @Test
+    void aCopyOfAnAttemptThatWasTurnedAwayIsNotAppliedAfterThousandsMore() {
+        WriteRequest put = firstAttempt();
+        fillDisk();
+        assertFails(() -> cluster.write(put), SqlState.DISK_FULL);
+        for (int attempt = 2; attempt < 5_000; attempt++) {
+            var _ = cluster.send(
+                    cluster.leader(0),
+                    TabletMethods.WRITE,
+                    put.toBuilder().setAttempt(attempt).build());
+        }
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.leader(0).memory().setFreeBytes(Long.MAX_VALUE);
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.call(cluster.leader(0), TabletMethods.WRITE, put).getCommitTimestampsList())
+                .isEmpty();
+        assertThat(read(table, 0)).isEmpty();
+        assertThat(outcomes(table.writeAll(List.of(put(0))))).containsExactly("applied");
     }
 
     @Test
@@ -275,12 +303,8 @@ class ClientWritesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "A server forgets the attempts that it turned away when it restarts",
-            failsWith = "the row of a refused write")
     void aCopyOfAnAttemptThatWasTurnedAwayIsNotAppliedAfterARestart() {
-        WriteRequest put =
-                cluster.next(Requests.puts(0, 1, "a")).toBuilder().setAttempt(1).build();
+        WriteRequest put = firstAttempt();
         Server server = cluster.leader(0);
         fillDisk();
         assertFails(() -> cluster.write(put), SqlState.DISK_FULL);

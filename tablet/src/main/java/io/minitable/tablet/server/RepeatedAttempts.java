@@ -1,5 +1,8 @@
 package io.minitable.tablet.server;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.random.RandomGenerator;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
@@ -9,37 +12,65 @@ import java.util.function.Function;
 
 /**
  * Gives a copy of an attempt the answer of the original. A tablet remembers what it has applied, but not what its server turned
- * away, and the client may have told its caller that such a write was not applied. On the loop only.
+ * away, and the client may have told its caller that such a write was not applied. Each attempt has a ticket of this server, which
+ * expires when its answers are forgotten. On the loop only.
  */
 final class RepeatedAttempts {
-    private static final int MAX_ATTEMPTS = 4_096;
+    private static final int ATTEMPTS_A_TICKET = 2_048;
 
     private record Attempt(long clientId, long fingerprint, long sequence, int number) {}
 
-    /** Those that are on their way, and the latest that were not applied whole. */
-    private final LinkedHashMap<Attempt, CompletableFuture<WriteResponse>> answers = new LinkedHashMap<>();
+    /** With the attempts that are on their way, and those that were not applied whole. */
+    private record Ticket(long id, Map<Attempt, CompletableFuture<WriteResponse>> answers) {}
+
+    private final RandomGenerator random;
+    private Ticket current;
+    private Ticket previous;
+
+    RepeatedAttempts(RandomGenerator random) {
+        this.random = random;
+        current = newTicket();
+        previous = current;
+    }
+
+    private Ticket newTicket() {
+        return new Ticket(random.nextLong(), new HashMap<>());
+    }
 
     CompletableFuture<WriteResponse> answer(
             WriteRequest request, Function<WriteRequest, CompletableFuture<WriteResponse>> service) {
         if (request.getAttempt() == 0) {
             return service.apply(request);
         }
+        return answerOnce(request, service)
+                .thenApply(response -> response.toBuilder().setTicket(current.id).build());
+    }
+
+    private CompletableFuture<WriteResponse> answerOnce(
+            WriteRequest request, Function<WriteRequest, CompletableFuture<WriteResponse>> service) {
+        if (current.answers.size() >= ATTEMPTS_A_TICKET || previous.answers.size() >= 2 * ATTEMPTS_A_TICKET) {
+            previous = current;
+            current = newTicket();
+        }
+        Ticket ticket = request.getTicket() == current.id ? current : previous;
+        if (ticket.id != request.getTicket()) {
+            return CompletableFuture.completedFuture(
+                    WriteResponse.newBuilder().setTicketExpired(true).build());
+        }
         var attempt = new Attempt(
                 request.getClientId(), request.getFingerprint(), request.getSequence(), request.getAttempt());
-        CompletableFuture<WriteResponse> answer = answers.get(attempt);
-        if (answer == null) {
-            int mutations = request.getMutationsCount();
-            answer = Futures.done().thenCompose(_ -> service.apply(request));
-            answers.put(attempt, answer);
-            if (answers.size() > MAX_ATTEMPTS) {
-                answers.pollFirstEntry();
-            }
-            answer.thenAccept(response -> {
-                if (response.getCommitTimestampsCount() == mutations) {
-                    answers.remove(attempt);
-                }
-            });
+        CompletableFuture<WriteResponse> known = ticket.answers.get(attempt);
+        if (known != null) {
+            return known;
         }
+        int mutations = request.getMutationsCount();
+        CompletableFuture<WriteResponse> answer = Futures.done().thenCompose(_ -> service.apply(request));
+        ticket.answers.put(attempt, answer);
+        answer.thenAccept(response -> {
+            if (response.getCommitTimestampsCount() == mutations) {
+                ticket.answers.remove(attempt);
+            }
+        });
         return answer;
     }
 }

@@ -46,7 +46,7 @@ public final class WriteService {
     private final BooleanSupplier diskFull;
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
-    private final RepeatedAttempts repeats = new RepeatedAttempts();
+    private final RepeatedAttempts repeats;
     private final Counter mutations;
 
     public WriteService(
@@ -62,6 +62,7 @@ public final class WriteService {
         this.clock = cluster.clock();
         this.replicas = replicas;
         this.loads = loads;
+        this.repeats = new RepeatedAttempts(environment.random());
         this.engine = engine;
         this.diskFull = diskFull;
         this.maxPendingBytes = maxPendingBytes;
