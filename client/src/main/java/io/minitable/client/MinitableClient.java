@@ -75,14 +75,15 @@ public final class MinitableClient implements AutoCloseable {
                 DescribeTableRequest.newBuilder().setName(name).build();
         return admission
                 .read(() -> controllers.call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout()))
-                .thenApply(response -> table(new Catalog.Table(
+                .thenApply(response -> new Catalog.Table(
                         response.getTable(),
-                        Messages.schema(response.getTable().getSchema()).withoutDropped())));
+                        Messages.schema(response.getTable().getSchema()).withoutDropped()))
+                .thenApply(table -> new Table(table, session(table), () -> {}, true));
     }
 
-    /** Opens a table from a catalog that the caller already has, which costs next to nothing. Its schema is the given one. */
+    /** Opens a table from a catalog that the caller already has, which costs next to nothing. Its schema is the given one, and the bytes of its writes are trusted. */
     public Table table(Catalog.Table table) {
-        return new Table(table, session(table), () -> {});
+        return new Table(table, session(table), () -> {}, false);
     }
 
     private TableSession session(Catalog.Table table) {

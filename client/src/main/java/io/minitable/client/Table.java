@@ -42,6 +42,9 @@ public final class Table {
     private final TableSession session;
     private final Runnable check;
 
+    /** Whether it is given writes whose bytes a program has made. */
+    private final boolean checksShapes;
+
     /** Some rows of a scan, and the keys that are still to be read. */
     public record Page(List<Row> rows, Optional<KeyRange> rest) {}
 
@@ -53,7 +56,8 @@ public final class Table {
      */
     public record RowSizes(int leastValueBytes, int averageBytes) {}
 
-    Table(Catalog.Table table, TableSession session, Runnable check) {
+    Table(Catalog.Table table, TableSession session, Runnable check, boolean checksShapes) {
+        this.checksShapes = checksShapes;
         this.table = table;
         this.session = session;
         this.check = check;
@@ -64,7 +68,7 @@ public final class Table {
      * same if it has given no write yet. Otherwise the writes that are left fail with it.
      */
     public Table interruptedBy(Runnable newCheck) {
-        return new Table(table, session, newCheck);
+        return new Table(table, session, newCheck, checksShapes);
     }
 
     public String name() {
@@ -86,28 +90,40 @@ public final class Table {
 
     /** Writes a whole row, given in column order, whether or not it exists. */
     public CompletableFuture<WriteResult> put(List<? extends @Nullable Object> row) {
-        return write(Write.put(schema().keyOf(row), schema().valueOf(row)));
+        return give(Write.put(schema().keyOf(row), schema().valueOf(row)));
     }
 
     /** Writes a whole row, unless its key exists. */
     public CompletableFuture<WriteResult> insert(List<? extends @Nullable Object> row) {
-        return write(Write.insert(schema().keyOf(row), schema().valueOf(row)));
+        return give(Write.insert(schema().keyOf(row), schema().valueOf(row)));
     }
 
     /** Sets the named columns of the row, if it exists. */
     public CompletableFuture<WriteResult> update(Key key, Map<String, ? extends @Nullable Object> changes) {
         Map<Integer, @Nullable Object> byPosition = new HashMap<>();
         changes.forEach((column, value) -> byPosition.put(schema().positionOf(column), value));
-        return write(Write.update(key, schema().patchOf(byPosition)));
+        return give(Write.update(key, schema().patchOf(byPosition)));
     }
 
     public CompletableFuture<WriteResult> delete(Key key) {
-        return write(Write.delete(key));
+        return give(Write.delete(key));
     }
 
     /** Deletes the row, and counts as applied even if there was none. */
     public CompletableFuture<WriteResult> erase(Key key) {
-        return write(Write.erase(key));
+        return give(Write.erase(key));
+    }
+
+    private CompletableFuture<WriteResult> give(Write own) {
+        return session.write(List.of(own), check).getFirst();
+    }
+
+    private List<Write> checked(List<Write> writes) {
+        List<Write> given = List.copyOf(writes);
+        if (checksShapes) {
+            given.forEach(write -> WriteShapes.require(write, schema()));
+        }
+        return given;
     }
 
     public CompletableFuture<WriteResult> write(Write write) {
@@ -116,12 +132,12 @@ public final class Table {
 
     /** As {@link #write}, but where that would block for room, this gives nothing and writes nothing. */
     public Optional<CompletableFuture<WriteResult>> tryWrite(Write write) {
-        return session.tryWrite(write);
+        return session.tryWrite(checked(List.of(write)).getFirst());
     }
 
     /** Gives the writes together, so that those for one tablet share a request. Each succeeds or fails by itself. */
     public List<CompletableFuture<WriteResult>> writeAll(List<Write> writes) {
-        return session.write(writes, check);
+        return session.write(checked(writes), check);
     }
 
     /**
@@ -132,12 +148,12 @@ public final class Table {
      * write whose turn has not come cancels those behind it too.
      */
     public List<CompletableFuture<WriteResult>> writeInOrder(List<Write> writes) {
-        return session.writeChain(writes, WriteRequest.Order.RISING, check);
+        return session.writeChain(checked(writes), WriteRequest.Order.RISING, check);
     }
 
     /** As {@link #writeInOrder}, but those behind a write whose condition does not hold are not applied either. */
     public List<CompletableFuture<WriteResult>> writeUntilMiss(List<Write> writes) {
-        return session.writeChain(writes, WriteRequest.Order.RISING_UNTIL_MISS, check);
+        return session.writeChain(checked(writes), WriteRequest.Order.RISING_UNTIL_MISS, check);
     }
 
     /** Reads the row as it is now. */

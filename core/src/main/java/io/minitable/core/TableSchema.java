@@ -262,6 +262,21 @@ public final class TableSchema {
         return false;
     }
 
+    /** Whether each cell of the row or patch is as its column would store it. Bytes that it cannot read may fail instead. */
+    public boolean hasCellsOf(ByteString value, boolean isWholeRow) {
+        RowValue.Cursor cells = new RowValue.Cursor(value.toByteArray());
+        for (int position : cellColumns) {
+            cells.next();
+            if (position != DROPPED && (isWholeRow || !cells.isAbsent())) {
+                Object stored = columns.get(position).coerce(cells.value(columns.get(position)));
+                if (stored != null && !cells.isAbsent() && !cells.holds(stored)) {
+                    return false;
+                }
+            }
+        }
+        return !cells.hasNext();
+    }
+
     /** The row's values in column order. Cells of columns newer than this schema are left out. */
     public List<@Nullable Object> decode(Key key, ByteString value) {
         @Nullable Object[] row = new @Nullable Object[columns.size()];

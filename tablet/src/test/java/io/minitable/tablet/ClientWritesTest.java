@@ -39,7 +39,6 @@ import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.syntax.TypeName;
 import io.minitable.tablet.VirtualServers.Server;
-import io.minitable.testing.KnownBug;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -183,7 +182,8 @@ class ClientWritesTest {
     }
 
     private WriteRequest firstAttempt() {
-        WriteRequest.Builder put = cluster.next(Requests.puts(0, 1, "a")).toBuilder().setAttempt(1);
+        WriteRequest.Builder put =
+                cluster.next(Requests.puts(0, 1, "a")).toBuilder().setAttempt(1);
         return put.setTicket(cluster.call(cluster.leader(0), TabletMethods.WRITE, put.build())
                         .getTicket())
                 .build();

@@ -3,6 +3,7 @@ package io.minitable.acceptance.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +138,37 @@ class JavaClientTest {
         assertThat(cluster.value(
                         "SELECT count(DISTINCT token) FROM client_drawn WHERE hits >= 2700 AND due > current_date"))
                 .isEqualTo("300");
+    }
+
+    @Test
+    void bytesThatWereMadeForAnotherTableAreThrownAtOnce() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE client_links (url text, n bigint, weight bigint NOT NULL, PRIMARY KEY (url, n))",
+                "CREATE TABLE client_pages (url text PRIMARY KEY, title text, lang text)");
+        Table links = client.table("client_links");
+        Table pages = client.table("client_pages");
+        Key key = links.key("a", 1);
+        ByteString value = links.schema().valueOf(List.of("a", 1, 5));
+
+        for (Write foreign : List.of(
+                Write.put(pages.key("a"), value),
+                Write.put(Key.of("a", "b"), value),
+                Write.insert(Key.of("a", 1L, 2L), value),
+                Write.put(key, ByteString.EMPTY),
+                Write.put(key, pages.schema().valueOf(List.of("a", "t", "eng"))),
+                Write.update(key, pages.schema().patchOf(Map.of(1, "longer than a number"))))) {
+            List<Write> writes = List.of(Write.put(key, value), foreign);
+            for (ThrowingCallable giving : List.<ThrowingCallable>of(
+                    () -> links.writeAll(writes),
+                    () -> links.writeInOrder(writes),
+                    () -> links.writeUntilMiss(writes),
+                    () -> links.tryWrite(foreign))) {
+                assertThatThrownBy(giving).hasMessageContaining("do not fit the table's columns");
+            }
+        }
+
+        assertThat(links.scan(KeyRange.ALL)).isEmpty();
+        assertThat(links.write(Write.put(key, value)).join().applied()).isTrue();
     }
 
     @Test

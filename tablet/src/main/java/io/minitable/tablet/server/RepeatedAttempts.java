@@ -1,14 +1,13 @@
 package io.minitable.tablet.server;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.random.RandomGenerator;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /**
  * Gives a copy of an attempt the answer of the original. A tablet remembers what it has applied, but not what its server turned
@@ -43,7 +42,8 @@ final class RepeatedAttempts {
             return service.apply(request);
         }
         return answerOnce(request, service)
-                .thenApply(response -> response.toBuilder().setTicket(current.id).build());
+                .thenApply(
+                        response -> response.toBuilder().setTicket(current.id).build());
     }
 
     private CompletableFuture<WriteResponse> answerOnce(

@@ -1,0 +1,28 @@
+package io.minitable.client;
+
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.Mutation;
+
+/** Refuses a write whose bytes were not made for this table. Tablets would store them as they are, and nothing could read them. */
+final class WriteShapes {
+    private WriteShapes() {}
+
+    /** Any key may be removed, since that stores nothing. */
+    static void require(Write write, TableSchema schema) {
+        if (write.kind() == Mutation.Kind.DELETE || write.kind() == Mutation.Kind.ERASE) {
+            return;
+        }
+        try {
+            if (schema.key(write.key().values(schema.keyTypes())).equals(write.key())
+                    && schema.hasCellsOf(write.value(), write.kind() != Mutation.Kind.UPDATE)) {
+                return;
+            }
+        } catch (RuntimeException _) {
+            // Foreign bytes fail to decode in any way.
+        }
+        throw SqlState.INVALID_PARAMETER_VALUE.error(
+                "the key or the values of a write do not fit the table's columns",
+                "Make them with the key() and schema() of the Table that you give the write to.");
+    }
+}
