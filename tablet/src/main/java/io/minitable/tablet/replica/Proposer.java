@@ -218,23 +218,21 @@ public final class Proposer {
                     return;
                 }
                 proposeWrites();
+            } else if (replica.group().room() == Room.NONE && !keeper.isMakingRoom()) {
+                refuseFirst(SqlState.DISK_FULL.error(
+                        "the disks of most replicas of tablet " + replica.id() + " are full, and have no room even for deletes",
+                        "Nothing was written. Free some space, or drop a table."));
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
-                waiting.removeFirst().result().complete(new WriteResult.Refused(reasonForWaiting()));
+                refuseFirst(SqlState.OVERLOADED.error(
+                        "tablet " + replica.id() + " is not keeping up with its writes", "Nothing was written. Try again."));
             } else {
                 return;
             }
         }
     }
 
-    private MinitableException reasonForWaiting() {
-        return replica.group().room() == Room.NONE && !keeper.isMakingRoom()
-                ? SqlState.DISK_FULL.error(
-                        "the disks of most replicas of tablet " + replica.id()
-                                + " are full, and have no room even for deletes",
-                        "Nothing was written. Free some space, or drop a table.")
-                : SqlState.OVERLOADED.error(
-                        "tablet " + replica.id() + " is not keeping up with its writes",
-                        "Nothing was written. Try again.");
+    private void refuseFirst(MinitableException reason) {
+        waiting.removeFirst().result().complete(new WriteResult.Refused(reason));
     }
 
     private boolean waitsForClock() {
