@@ -44,4 +44,22 @@ class HungStoreTest {
         }
         assertThat(leader.role.isHealthy()).isFalse();
     }
+
+    @Test
+    void aStoreThatIsDamagedAgainAndAgainIsFilledEverLessOften() {
+        cluster.write(puts(0, 10, "a"));
+        Server failing = cluster.follower(0);
+        int stores = 0;
+        for (int look = 0; look < 1200; look++) {
+            if (failing.holding(0) != null) {
+                failing.memory().corrupt();
+                stores++;
+            }
+            cluster.world.runFor(Duration.ofMillis(100));
+        }
+        assertThat(stores).isBetween(3, 10);
+        cluster.write(puts(10, 20, "a"));
+        cluster.world.runFor(Duration.ofMinutes(5));
+        cluster.awaitSameRows(0, failing);
+    }
 }

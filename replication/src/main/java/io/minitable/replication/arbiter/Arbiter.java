@@ -6,6 +6,7 @@ import io.minitable.protocol.SpentTicket;
 import io.minitable.protocol.SpentTickets;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.disk.Frames;
+import io.minitable.replication.disk.ReadableContent;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
@@ -45,7 +46,7 @@ public final class Arbiter {
 
     private void load() {
         if (disk.list().contains(FILE)) {
-            ByteBuffer bytes = disk.read(FILE, 0, Math.toIntExact(disk.size(FILE)));
+            ByteBuffer bytes = ReadableContent.of(disk, FILE).bytes();
             Frames.get(bytes, 0, SpentTickets.parser(), 0)
                     .ifPresentOrElse(
                             all -> all.getTicketsList().forEach(ticket -> spent.put(ticket.getNodeId(), ticket)),

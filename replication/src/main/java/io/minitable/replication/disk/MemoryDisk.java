@@ -2,6 +2,7 @@ package io.minitable.replication.disk;
 
 import com.google.protobuf.ByteString;
 import java.io.EOFException;
+import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -59,6 +60,11 @@ public final class MemoryDisk implements Disk {
         file(name).bytes[offset] ^= 1;
     }
 
+    /** Fails every read that includes this byte. */
+    public synchronized void makeUnreadable(String name, int offset) {
+        file(name).unreadable.set(offset);
+    }
+
     /** As on Linux, what that sync should have written can still be read, but no later one writes it. */
     public synchronized void failNextSync() {
         failsNextSync = true;
@@ -83,6 +89,9 @@ public final class MemoryDisk implements Disk {
         Content file = file(name);
         if (offset + length > file.size) {
             throw new UncheckedIOException(new EOFException(name));
+        }
+        if (!file.unreadable.get((int) offset, (int) offset + length).isEmpty()) {
+            throw new UncheckedIOException(new IOException("Input/output error"));
         }
         return ByteBuffer.wrap(Arrays.copyOfRange(file.bytes, (int) offset, (int) offset + length));
     }
@@ -195,6 +204,7 @@ public final class MemoryDisk implements Disk {
         int size;
         final List<Undo> unsynced = new ArrayList<>();
         final BitSet onlyCached = new BitSet();
+        final BitSet unreadable = new BitSet();
 
         void undo(Undo undo, int keptBytes) {
             size = Math.max(undo.sizeBefore(), undo.start() + keptBytes);

@@ -14,6 +14,7 @@ import io.minitable.replication.StateMachine;
 import io.minitable.replication.StateStore;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.disk.Frames;
+import io.minitable.replication.disk.ReadableContent;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
@@ -77,7 +78,7 @@ public final class HeapStore<R> implements StateStore<R> {
     public Map<Long, StateMachine<R>> load() {
         for (String name : disk.list()) {
             if (name.startsWith(PREFIX)) {
-                Frames.get(disk.read(name, 0, Math.toIntExact(disk.size(name))), 0, HeapCheckpoint.parser(), 0)
+                Frames.get(ReadableContent.of(disk, name).bytes(), 0, HeapCheckpoint.parser(), 0)
                         .ifPresentOrElse(
                                 checkpoint -> restore(Long.parseLong(name.substring(PREFIX.length())), checkpoint),
                                 () -> LOGGER.error(

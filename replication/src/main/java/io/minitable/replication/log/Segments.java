@@ -8,6 +8,7 @@ import io.minitable.protocol.GroupLogRecord;
 import io.minitable.replication.disk.Bookmark;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.disk.Frames;
+import io.minitable.replication.disk.ReadableContent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -31,6 +33,7 @@ final class Segments {
 
     private final Disk disk;
     private final Map<Integer, SegmentFile> files = new ConcurrentHashMap<>();
+    private final Set<Integer> withBadSectors = ConcurrentHashMap.newKeySet();
     private final Queue<String> spares = new ConcurrentLinkedQueue<>();
 
     Segments(Disk disk) {
@@ -129,7 +132,11 @@ final class Segments {
     }
 
     private ByteBuffer content(int segment) {
-        return disk.read(name(segment), 0, Math.toIntExact(disk.size(name(segment))));
+        ReadableContent content = ReadableContent.of(disk, name(segment));
+        if (!content.isWhole()) {
+            withBadSectors.add(segment);
+        }
+        return content.bytes();
     }
 
     /**
@@ -137,6 +144,11 @@ final class Segments {
      * So may a sync that failed, and no later one would then write it.
      */
     void keep(int segment, int lastWriteOffset, int endOffset) {
+        if (withBadSectors.contains(segment)) {
+            // This fails if an end that looks torn only cannot be read. It may be the last copy, and be readable later.
+            var _ = disk.read(
+                    name(segment), lastWriteOffset, Math.toIntExact(disk.size(name(segment))) - lastWriteOffset);
+        }
         if (endOffset == HEADER_BYTES) {
             delete(segment);
         } else {
@@ -155,7 +167,7 @@ final class Segments {
 
     /** Ends the use of a segment, and keeps its file for a later one unless enough are waiting. */
     void retire(int segment) {
-        if (spares.size() < MAX_SPARES && files.containsKey(segment)) {
+        if (!withBadSectors.remove(segment) && spares.size() < MAX_SPARES && files.containsKey(segment)) {
             disk.rename(name(segment), SPARE_PREFIX + segment);
             files.remove(segment);
             spares.add(SPARE_PREFIX + segment);

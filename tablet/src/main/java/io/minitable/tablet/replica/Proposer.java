@@ -220,11 +220,13 @@ public final class Proposer {
                 proposeWrites();
             } else if (replica.group().room() == Room.NONE && !keeper.isMakingRoom()) {
                 refuseFirst(SqlState.DISK_FULL.error(
-                        "the disks of most replicas of tablet " + replica.id() + " are full, and have no room even for deletes",
+                        "the disks of most replicas of tablet " + replica.id()
+                                + " are full, and have no room even for deletes",
                         "Nothing was written. Free some space, or drop a table."));
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
                 refuseFirst(SqlState.OVERLOADED.error(
-                        "tablet " + replica.id() + " is not keeping up with its writes", "Nothing was written. Try again."));
+                        "tablet " + replica.id() + " is not keeping up with its writes",
+                        "Nothing was written. Try again."));
             } else {
                 return;
             }

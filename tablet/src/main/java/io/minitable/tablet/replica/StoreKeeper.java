@@ -48,6 +48,7 @@ public final class StoreKeeper {
     private final Worker scrubber;
     private final Janitor janitor;
     private final HangWatch hangs;
+    private final RepeatedDamage damages;
     private final Worker receiver;
     private StoreHealth health;
     private boolean writable = true;
@@ -78,6 +79,7 @@ public final class StoreKeeper {
         this.scrubber = environment.newWorker("tablet-scrub", 1);
         this.janitor = new Janitor(environment, this);
         this.hangs = new HangWatch(environment, store);
+        this.damages = new RepeatedDamage(environment.loop());
         this.receiver = environment.newWorker("tablet-receive", 2);
         this.health = store.health();
     }
@@ -116,6 +118,8 @@ public final class StoreKeeper {
     private void poll(Runnable onCorruption) {
         if (store.isCorrupt()) {
             onCorruption.run();
+            damages.note();
+            asked = true;
         }
         if (!asked && writable && health.backlog() == StoreHealth.Backlog.NONE && ++idlePolls % IDLE_POLLS != 0) {
             return;
@@ -123,7 +127,7 @@ public final class StoreKeeper {
         asked = false;
         noteHealth(store.health());
         stopped = !store.acceptsWrites() && !store.isCorrupt();
-        writable = !stopped && health.backlog() != StoreHealth.Backlog.FULL;
+        writable = !stopped && !damages.isResting() && health.backlog() != StoreHealth.Backlog.FULL;
     }
 
     private void checkProgress() {
