@@ -10,6 +10,9 @@ final class HangWatch {
     static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final int HUNG_CHECKS = 5;
 
+    /** A flush ends with three syncs, each of which may be slow. */
+    private static final int HUNG_FLUSH_CHECKS = 3 * HUNG_CHECKS;
+
     /** A compaction writes nothing while it passes over deleted rows. */
     private static final int HUNG_COMPACTION_CHECKS = 60;
 
@@ -44,7 +47,8 @@ final class HangWatch {
     /** For how long the store has hung, or zero. */
     Duration hungFor() {
         int checks = Math.max(
-                Math.max(probingChecks, flushingChecks), compactingChecks - HUNG_COMPACTION_CHECKS + HUNG_CHECKS);
+                probingChecks,
+                HUNG_CHECKS + Math.max(flushingChecks - HUNG_FLUSH_CHECKS, compactingChecks - HUNG_COMPACTION_CHECKS));
         return checks > HUNG_CHECKS ? INTERVAL.multipliedBy(checks) : Duration.ZERO;
     }
 }

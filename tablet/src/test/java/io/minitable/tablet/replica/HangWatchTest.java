@@ -29,7 +29,8 @@ class HangWatchTest {
     void aFlushHangsOnlyIfNoFileGrows() {
         assertThat(hungAfter(100, false, 0)).isZero();
         assertThat(hungAfter(100, true, 1)).isZero();
-        assertThat(hungAfter(10, true, 0)).isPositive();
+        assertThat(hungAfter(12, true, 0)).as("a few slow syncs").isZero();
+        assertThat(hungAfter(8, true, 0)).isPositive();
         assertThat(hungAfter(1, true, 1)).isZero();
     }
 
