@@ -181,10 +181,40 @@ class CrowdsTest {
     }
 
     @Test
+    void shortTextsThatMakeHugeTreesTakeTurns() throws SQLException {
+        cluster.execute(wideTable("wide", "integer"));
+        String query = IntStream.range(0, 7)
+                .mapToObj(
+                        level -> "t%d AS (SELECT * FROM t%d UNION ALL SELECT * FROM t%<d)".formatted(level + 1, level))
+                .collect(Collectors.joining(",", "WITH t0 AS (SELECT * FROM wide),", "SELECT missing FROM t7"));
+
+        assertThat(together(300, "minitable", (session, _) -> session.rows(query)))
+                .isSubsetOf("42703", "53000", "53200");
+        assertThat(sessions.getFirst().rows("SELECT count(*) FROM (SELECT * FROM wide) w"))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void longColumnsThatAreDerivedOnASampleEndNoServer() throws SQLException {
+        String query = IntStream.range(800, 860)
+                .mapToObj(length -> "length(max(rpad(id::text, " + length + ", 'a')))")
+                .collect(Collectors.joining("+", "SELECT ", " FROM docs"));
+        Sql session = connect("minitable@100pct");
+        session.run("SET minitable.max_staleness = '10min'");
+
+        assertThat(session.rows(query))
+                .isEqualTo(Integer.toString(IntStream.range(800, 860).sum()));
+    }
+
+    private static String wideTable(String name, String type) {
+        return IntStream.range(0, 1500)
+                .mapToObj(column -> "c" + column + " " + type)
+                .collect(Collectors.joining(",", "CREATE TABLE " + name + " (id integer PRIMARY KEY,", ")"));
+    }
+
+    @Test
     void paddingStopsAtTheLimitOfARow() throws SQLException {
-        cluster.execute(IntStream.range(0, 1500)
-                .mapToObj(column -> "c" + column + " char(1000000)")
-                .collect(Collectors.joining(",", "CREATE TABLE padded (id integer PRIMARY KEY,", ")")));
+        cluster.execute(wideTable("padded", "char(1000000)"));
         Sql session = connect("minitable");
 
         session.refuses("54000", "INSERT INTO padded VALUES (1" + ",'a'".repeat(1500) + ")");

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /** Resolves the names in one statement. */
@@ -22,10 +23,22 @@ public final class SessionNamespace implements Namespace {
     private final SessionView view;
     private final Instant created = Instant.now();
     private boolean hasRoutines = true;
+    private IntConsumer treeSizes = _ -> {};
 
     public SessionNamespace(Services services, SessionState session, Catalog catalog, Cancellation cancellation) {
         this.catalog = catalog;
         this.view = new SessionView(services, session, cancellation);
+    }
+
+    /** Passes on what {@link #noteTreeSize} hears. */
+    public SessionNamespace reportingTo(IntConsumer listener) {
+        treeSizes = listener;
+        return this;
+    }
+
+    @Override
+    public void noteTreeSize(int parts) {
+        treeSizes.accept(parts);
     }
 
     /** Makes this a namespace in which binding has no effects. Routines have some, such as {@code set_config}. */

@@ -47,12 +47,19 @@ final class Dispatcher {
     private final Services services;
     private final SessionState session;
     private final Activity activity;
+    private final StatementMemory memory;
     private final Portals portals;
     private final SessionCommands sessionCommands;
     private final CursorCommands cursorCommands;
 
     Dispatcher(
-            Services services, SessionState session, Activity activity, Portals portals, PreparedStatements prepared) {
+            Services services,
+            SessionState session,
+            Activity activity,
+            StatementMemory memory,
+            Portals portals,
+            PreparedStatements prepared) {
+        this.memory = memory;
         this.services = services;
         this.session = session;
         this.activity = activity;
@@ -123,7 +130,9 @@ final class Dispatcher {
                         if (portal.isDeclared()) {
                             context.putOffRows();
                         }
-                        portal.start(plan(statement, portal.parameters(), context));
+                        Plan plan = plan(statement, portal.parameters(), context);
+                        portals.grow(portal, memory.takeTreeBytes());
+                        portal.start(plan);
                         return portal;
                     });
                 }
@@ -183,7 +192,11 @@ final class Dispatcher {
         return new StatementContext(
                 services,
                 session,
-                session.transaction().names(new SessionNamespace(services, session, catalog, cancellation), catalog),
+                session.transaction()
+                        .names(
+                                new SessionNamespace(services, session, catalog, cancellation)
+                                        .reportingTo(parts -> memory.coverTree(parts, cancellation)),
+                                catalog),
                 cancellation);
     }
 

@@ -27,6 +27,11 @@ final class KeptBytes {
         claim.resize(totalBytes);
     }
 
+    void grow(long bytes) {
+        claim.require(totalBytes + bytes, what);
+        totalBytes += bytes;
+    }
+
     void remove(String name, long bytes) {
         totalBytes -= name.length() + bytes;
         claim.resize(totalBytes);

@@ -49,6 +49,20 @@ final class Portals {
         byName.put(name, new Entry(portal, hold ? Life.HELD_IF_COMMITTED : Life.TRANSACTION, countedBytes, ++opened));
     }
 
+    /** Counts so many bytes more for a portal, if it has a name. Fails with 53200 if there is no room. */
+    void grow(Portal portal, long bytes) {
+        if (bytes == 0) {
+            return;
+        }
+        byName.replaceAll((name, entry) -> {
+            if (name.isEmpty() || !entry.portal().equals(portal)) {
+                return entry;
+            }
+            kept.grow(bytes);
+            return new Entry(portal, entry.life(), entry.countedBytes() + bytes, entry.number());
+        });
+    }
+
     Optional<Portal> find(String name) {
         return Optional.ofNullable(byName.get(name)).map(Entry::portal);
     }

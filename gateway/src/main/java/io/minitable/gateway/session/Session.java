@@ -47,7 +47,7 @@ final class Session implements Shortcut.Ending {
         this.prepared = new PreparedStatements(services.memory(), memory);
 
         this.plans = new KeptPlans(services, state);
-        var dispatcher = new Dispatcher(services, state, activity, portals, prepared);
+        var dispatcher = new Dispatcher(services, state, activity, memory, portals, prepared);
         this.conversation = new Conversation(
                 services,
                 state,

@@ -18,10 +18,16 @@ final class StatementMemory {
     /** A batch holds a thousand short statements at once. */
     private static final long FRAME_BYTES = 512;
 
+    /** The same for a part of a bound tree. A short text can have very many, by stars, views and common tables. */
+    private static final long BYTES_FOR_A_PART = 120;
+
+    private static final int FIRST_TREE_GROWTH = 8;
+
     private final Claim claim;
     private final SessionSettings settings;
     private final Activity activity;
     private long heldBytes;
+    private long treeBytes;
 
     StatementMemory(MemoryAccount memory, SessionSettings settings, Activity activity) {
         this.claim = memory.claim(Use.STATEMENTS);
@@ -53,6 +59,28 @@ final class StatementMemory {
         }
     }
 
+    /** Covers a tree that is growing. One that holds more than a little does not wait, since others might wait for that. */
+    void coverTree(int parts, Cancellation cancellation) {
+        treeBytes = BYTES_FOR_A_PART * parts;
+        if (treeBytes <= heldBytes) {
+            return;
+        }
+        if (Use.STATEMENTS.isSmall(heldBytes)) {
+            cancellation.obtain(claim, FIRST_TREE_GROWTH * treeBytes);
+            heldBytes = FIRST_TREE_GROWTH * treeBytes;
+        } else {
+            claim.require(treeBytes, "this statement");
+            heldBytes = treeBytes;
+        }
+    }
+
+    /** What the tree that was bound last takes, if that is much. It is then forgotten. */
+    long takeTreeBytes() {
+        long bytes = treeBytes;
+        treeBytes = 0;
+        return bytes;
+    }
+
     /** Takes so many bytes more, if that needs no wait. */
     boolean tryAdd(long bytes) {
         boolean hasRoom = claim.tryResize(heldBytes + bytes);
@@ -62,6 +90,7 @@ final class StatementMemory {
 
     void release() {
         heldBytes = 0;
+        treeBytes = 0;
         claim.close();
         activity.forgetTimeAhead();
     }

@@ -76,7 +76,12 @@ final class WriteSeries {
         private final StatementContext context = new StatementContext(
                 services,
                 session,
-                new SessionNamespace(services, session, services.cluster().catalog(), cancellation).withoutRoutines(),
+                new SessionNamespace(services, session, services.cluster().catalog(), cancellation)
+                        .reportingTo(_ -> {
+                            // It meets the wait for memory in its own turn.
+                            throw SqlState.LIMIT_EXCEEDED.error("the statement is too large to be sent with others");
+                        })
+                        .withoutRoutines(),
                 cancellation);
         private final Duration timeout = session.settings().changeTimeout();
         private final List<Candidate> members = new ArrayList<>();

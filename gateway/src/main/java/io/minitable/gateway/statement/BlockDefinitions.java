@@ -95,6 +95,11 @@ final class BlockDefinitions {
         }
 
         @Override
+        public void noteTreeSize(int parts) {
+            names.noteTreeSize(parts);
+        }
+
+        @Override
         public Optional<Table> table(Name name) {
             return names.table(name)
                     .map(table -> table instanceof Table.Stored stored

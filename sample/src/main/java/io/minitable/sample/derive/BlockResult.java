@@ -79,7 +79,7 @@ final class BlockResult implements DerivedCache.Entry {
 
     private Known extend(List<BlockColumn> inputs, long[] wanted, Evaluator evaluator) {
         evaluator.lock(extending);
-        try {
+        try (LongResults.Making making = evaluator.making()) {
             Known old = known;
             int[] added = missing(old, wanted);
             if (old != null && added.length == 0) {
@@ -87,7 +87,7 @@ final class BlockResult implements DerivedCache.Entry {
             }
             // Threads would queue for the shared dictionary at every row.
             var distinct = new Dictionary(Memory.HEAP);
-            Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct);
+            Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct, making::add);
             long[] rows = old == null ? Bitmaps.none(rowCount) : old.rows.clone();
             Arrays.stream(added).forEach(row -> Bitmaps.set(rows, row));
             Map<Integer, MinitableException> failures = new HashMap<>(old == null ? Map.of() : old.failures);

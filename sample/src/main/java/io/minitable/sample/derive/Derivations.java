@@ -10,6 +10,7 @@ public final class Derivations {
     private final EngineWorkers workers;
     private final DerivedCache cache;
     private final Scratch.Pool scratch = new Scratch.Pool();
+    private final LongResults longResults = new LongResults();
     private final Counter evaluated;
 
     /** The cache is on the heap. */
@@ -26,6 +27,6 @@ public final class Derivations {
 
     /** It costs nothing until it is given work. */
     public QueryDeriver open() {
-        return new QueryDeriver(cache, scratch, new Evaluator(workers, evaluated, cache.maxEntryBytes()));
+        return new QueryDeriver(cache, scratch, new Evaluator(workers, longResults, evaluated, cache.maxEntryBytes()));
     }
 }

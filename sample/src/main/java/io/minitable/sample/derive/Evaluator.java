@@ -12,6 +12,7 @@ import io.minitable.sample.block.BlockColumn;
 import io.minitable.sample.block.Bytes;
 import io.minitable.sample.block.BytesColumn;
 import io.minitable.sample.block.Dictionary;
+import io.minitable.sample.block.Form;
 import io.minitable.sample.block.Nulls;
 import io.minitable.sample.scan.Unsupported;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +46,24 @@ final class Evaluator {
 
     private static final int MAX_FAILED_CALLS = 200;
 
+    /** A function can make strings of any length, so a first call for so few shows how many the next may ask for. */
+    private static final int FIRST_STRING_ROWS = 64;
+
+    private static final int REPLY_BYTES = 4 << 20;
+
     /** The classes of SQLSTATE that say nothing about a value: a lack of resources, a cancellation, a broken system. */
     private static final Set<String> NOT_OF_A_VALUE = Set.of("53", "57", "58");
 
     private final EngineWorkers workers;
+    private final LongResults longResults;
     private final Counter evaluated;
     private final long maxStringBytes;
     private final Set<WorkerSession> running = ConcurrentHashMap.newKeySet();
     private final AtomicInteger failedCalls = new AtomicInteger();
     private volatile @Nullable MinitableException cancelled;
 
-    Evaluator(EngineWorkers workers, Counter evaluated, long maxStringBytes) {
+    Evaluator(EngineWorkers workers, LongResults longResults, Counter evaluated, long maxStringBytes) {
+        this.longResults = longResults;
         this.workers = workers;
         this.evaluated = evaluated;
         this.maxStringBytes = maxStringBytes;
@@ -62,7 +71,19 @@ final class Evaluator {
 
     /** The outcome for each of the rows, with strings as codes in the dictionary. */
     Outcomes evaluate(Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings) {
+        return evaluate(derivation, inputs, rows, strings, _ -> {});
+    }
+
+    /** For one column, until it is complete. */
+    LongResults.Making making() {
+        return longResults.new Making(this::throwIfCancelled);
+    }
+
+    /** As the other {@code evaluate}, and tells the listener the size of each of the engine's replies. */
+    Outcomes evaluate(
+            Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings, IntConsumer listener) {
         var job = new Job(derivation, inputs, rows, strings, true);
+        job.replyListener = listener;
         job.run(0, rows.length);
         return job.outcomes;
     }
@@ -84,12 +105,15 @@ final class Evaluator {
         private final int[] rows;
         private final boolean findsFailures;
         private final Outcomes outcomes;
+        private IntConsumer replyListener = _ -> {};
+        private int callRows;
 
         Job(Derivation derivation, List<BlockColumn> columns, int[] rows, Dictionary strings, boolean findsFailures) {
             this.derivation = derivation;
             this.columns = columns;
             this.rows = rows;
             this.findsFailures = findsFailures;
+            this.callRows = derivation.result.form() == Form.BYTES ? FIRST_STRING_ROWS : MAX_CALL_ROWS;
             this.outcomes = new Outcomes(rows.length, derivation.result, strings);
 
             this.inputs = IntStream.range(0, derivation.isInPlace() ? 0 : columns.size())
@@ -105,9 +129,13 @@ final class Evaluator {
                 return true;
             }
             for (int start = from; start < to; ) {
-                int end = gather(start, Math.min(to, start + MAX_CALL_ROWS));
+                int end = gather(start, Math.min(to, start + callRows));
                 try {
-                    outcomes.add(start, end - start, call(request(end - start)));
+                    EngineVector reply = call(request(end - start));
+                    outcomes.add(start, end - start, reply);
+                    int replyBytes = Math.max(1, reply.getSerializedSize());
+                    callRows = Math.clamp((long) REPLY_BYTES * (end - start) / replyBytes, 1, MAX_CALL_ROWS);
+                    replyListener.accept(replyBytes);
                 } catch (MinitableException failure) {
                     throwIfCancelled();
                     if (!findsFailures) {

@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 
 /** One query's deriver, which chooses for each block between a look-up table and a result of the block's own. */
 public final class QueryDeriver implements Deriver, QuerySession {
+    /** How many of the largest dictionaries a query's expressions may have together. */
+    private static final int MAX_DICTIONARIES = 4;
+
     private final DerivedCache cache;
     private final Scratch.Pool scratch;
     private final Evaluator evaluator;
@@ -69,7 +72,13 @@ public final class QueryDeriver implements Deriver, QuerySession {
         Derivation derivation = derivationOf(expression);
         List<BlockColumn> inputs = new ArrayList<>();
         derivation.variables.forEach(variable -> inputs.add(source.variable(variable, wanted)));
-        return compute(derivation, inputs, source, wanted);
+        Computed computed = compute(derivation, inputs, source, wanted);
+        // The cache may have let go of them.
+        if (derivations.values().stream().mapToLong(Derivation::sizeBytes).sum()
+                > MAX_DICTIONARIES * cache.maxEntryBytes()) {
+            throw new Unsupported("long results");
+        }
+        return computed;
     }
 
     /** The inputs are the derivation's variables at the source's rows. */

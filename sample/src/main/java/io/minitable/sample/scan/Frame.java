@@ -10,6 +10,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A source in the course of one scan: the rows that are still wanted, and the columns that have been asked for. */
@@ -19,6 +20,9 @@ final class Frame {
 
     /** A join, a function or a default can give every row a long string, so a block's size does not bound their copies. */
     private static final int UNCOUNTED_STRING_BYTES = 1 << 20;
+
+    /** What its long derived columns may take together. */
+    private static final int MAX_COLUMN_BYTES = 96 << 20;
 
     private final Source source;
     private final @Nullable Block block;
@@ -35,6 +39,9 @@ final class Frame {
 
     private @Nullable Runnable accountant;
     private long uncountedBytes;
+    private LongConsumer columnCounter = _ -> {};
+    private long longColumnBytes;
+    private long countedBytes;
 
     /** {@code block} is the one whose rows and numbering the source has, if any. */
     Frame(Source source, @Nullable Block block, long[] wanted) {
@@ -89,7 +96,32 @@ final class Frame {
     Computed column(Scalar scalar) {
         return block != null && isStored(scalar)
                 ? Computed.of(stored(block, (Variable) scalar))
-                : columns.computeIfAbsent(scalar, _ -> source.column(scalar, wanted()));
+                : columns.computeIfAbsent(scalar, _ -> counted(source.column(scalar, wanted())));
+    }
+
+    private Computed counted(Computed column) {
+        long bytes = column.values().sizeBytes();
+        if (bytes > UNCOUNTED_STRING_BYTES) {
+            longColumnBytes += bytes;
+            countedBytes += bytes;
+            columnCounter.accept(bytes);
+            if (longColumnBytes > MAX_COLUMN_BYTES) {
+                throw new Unsupported("long results");
+            }
+        }
+        return column;
+    }
+
+    /** Does some work, during which the counter is told of the long columns that are derived, and afterwards of their end. */
+    void countingColumns(LongConsumer counter, Runnable work) {
+        countedBytes = 0;
+        columnCounter = counter;
+        try {
+            work.run();
+        } finally {
+            columnCounter = _ -> {};
+            counter.accept(-countedBytes);
+        }
     }
 
     /** The column, after a check that it fails for none of these rows. */
@@ -129,6 +161,7 @@ final class Frame {
 
     void dropColumns() {
         columns.clear();
+        longColumnBytes = 0;
     }
 
     /** The same source with only some of its rows, so that further columns are computed for no others. */

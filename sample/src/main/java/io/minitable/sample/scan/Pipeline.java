@@ -7,12 +7,14 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes blocks through a fragment's filter and steps to a sink, for one thread. */
 final class Pipeline {
     private final Deriver deriver;
     private final Sink sink;
+    private final LongConsumer memory;
 
     /** The steps that make new sources. There is a filter and a selection before each, and after the last. */
     private final List<Step> steps = new ArrayList<>();
@@ -21,7 +23,14 @@ final class Pipeline {
     private final List<Selection> selections = new ArrayList<>();
     private boolean held;
 
-    Pipeline(Compiler compiler, List<Scalar> filter, List<Step> fragmentSteps, Deriver deriver, Sink sink) {
+    Pipeline(
+            Compiler compiler,
+            List<Scalar> filter,
+            List<Step> fragmentSteps,
+            Deriver deriver,
+            Sink sink,
+            LongConsumer memory) {
+        this.memory = memory;
         this.deriver = deriver;
         this.sink = sink;
         List<Scalar> conditions = new ArrayList<>(filter);
@@ -75,6 +84,10 @@ final class Pipeline {
     }
 
     private void feed(int stage, Frame frame) {
+        frame.countingColumns(memory, () -> pass(stage, frame));
+    }
+
+    private void pass(int stage, Frame frame) {
         Selection rows = selections.get(stage);
         filters.get(stage).keep(rows);
         rows.compact();

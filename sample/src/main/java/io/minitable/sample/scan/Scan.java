@@ -70,7 +70,7 @@ final class Scan {
         private Worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
             this.compiler = compiler;
             this.sink = sink;
-            this.pipeline = new Pipeline(compiler, filter, steps, deriver, this);
+            this.pipeline = new Pipeline(compiler, filter, steps, deriver, this, memory::add);
         }
 
         S sink() {

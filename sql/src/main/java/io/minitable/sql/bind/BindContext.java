@@ -32,7 +32,7 @@ final class BindContext implements Typing.Session {
     private final @Nullable Clock preparedAt;
     private final Variables variables = new Variables();
     private final Typing typing = new Typing(this);
-    private final Budget budget = new Budget();
+    private final Budget budget = new Budget(parts -> namespace().noteTreeSize(parts));
     private final Effects effects = new Effects();
     private final Relations relations = new Relations(this);
     private final Map<Variable, List<Variable>> primaryKeys = new HashMap<>();

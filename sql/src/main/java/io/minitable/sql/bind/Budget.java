@@ -7,6 +7,7 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -18,11 +19,18 @@ final class Budget {
     private static final int MAX_EXPRESSION_NODES = 200_000;
     private static final int MAX_SOURCES = 400;
     private static final int MAX_COLUMNS = 1664;
+    private static final int STEPS_BETWEEN_REPORTS = 2048;
 
     private final Nesting nesting = new Nesting();
     private final IdentityHashMap<Scalar, Integer> sizes = new IdentityHashMap<>();
+    private final IntConsumer report;
+    private int reportedSteps;
     private int steps;
     private int sources;
+
+    Budget(IntConsumer report) {
+        this.report = report;
+    }
 
     <T> T enter(Supplier<T> step) {
         spend(1);
@@ -33,6 +41,10 @@ final class Budget {
         steps += count;
         if (steps > MAX_STEPS) {
             throw tooComplex(MAX_STEPS + " expressions and columns");
+        }
+        if (steps - reportedSteps >= STEPS_BETWEEN_REPORTS) {
+            reportedSteps = steps;
+            report.accept(steps);
         }
     }
 

@@ -25,6 +25,9 @@ public interface Namespace {
     /** The value of {@code now()}: the start of the transaction. */
     Instant now();
 
+    /** Hears now and then how many parts the statement's tree has so far. It may wait for memory, or refuse by throwing. */
+    default void noteTreeSize(int parts) {}
+
     /** Later than {@link #now} inside a transaction block. */
     default Instant statementStart() {
         return now();
