@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class StuckTableTest {
     private static final String READ = "SELECT count(*) FROM %s TABLESAMPLE BERNOULLI (100)";
+    private static final String MARK = "SET minitable.on_stale = 'mark'";
     private static final String ONLY_ON_STUCK = """
             SELECT node FROM minitable.tablets, unnest(replicas) node WHERE table_name = 'stuck'
             EXCEPT SELECT node FROM minitable.tablets, unnest(replicas) node WHERE table_name = 'live'""";
@@ -51,5 +54,43 @@ class StuckTableTest {
             analyst.run(READ.formatted("stuck"));
             assertThat(analyst.watermark()).isGreaterThanOrEqualTo(seen);
         }
+    }
+
+    @Test
+    void aStuckTableIsAnsweredAfterAllControllersHaveRestarted() throws SQLException, IOException {
+        try (TestCluster cluster = TestCluster.start(3, 2, Map.of("controller.repair_after", "1h"))) {
+            cluster.execute("CREATE TABLE stuck (id int PRIMARY KEY)", "INSERT INTO stuck VALUES (1), (2)");
+            cluster.createSamples("stuck", "100%");
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> cluster.nodes(RoleName.SAMPLE).stream().allMatch(LocalNode::isHealthy));
+            long before = awaitAnswer(cluster, MARK);
+            cluster.nodes(RoleName.CONTROLLER).forEach(cluster::kill);
+            cluster.nodes(RoleName.TABLET).forEach(cluster::pause);
+            cluster.stop(cluster.nodes(RoleName.SAMPLE).getFirst());
+
+            for (LocalNode controller : cluster.nodes(RoleName.CONTROLLER)) {
+                var _ = controller.launch();
+            }
+            assertThat(awaitAnswer(cluster, MARK + "; SET minitable.read_at = " + before))
+                    .isEqualTo(before);
+
+            var _ = cluster.local().start();
+            assertThat(awaitAnswer(cluster, MARK)).isGreaterThanOrEqualTo(before);
+        }
+    }
+
+    /** Gives the answer's watermark. */
+    private static long awaitAnswer(TestCluster cluster, String settings) {
+        return await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptionsInstanceOf(SQLException.class)
+                .until(
+                        () -> {
+                            try (Analyst analyst = new Analyst(cluster, 0, settings)) {
+                                assertThat(analyst.number(READ.formatted("stuck")))
+                                        .isEqualTo(2);
+                                return analyst.watermark();
+                            }
+                        },
+                        _ -> true);
     }
 }

@@ -32,6 +32,7 @@ final class CatalogFollower {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration SAVE_PATIENCE = Duration.ofSeconds(2);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
 
     private final long nodeId;
@@ -116,8 +117,8 @@ final class CatalogFollower {
         nextRead = null;
         controllers
                 .call(ControlMethods.READ_CATALOG, request(false), READ_TIMEOUT)
-                .thenCompose(response -> untilJoined().thenApply(_ -> accept(response)))
-                .thenCompose(catalog -> saved.thenApply(_ -> catalog))
+                .thenCompose(response -> within(joined, READ_TIMEOUT).thenApply(_ -> accept(response)))
+                .thenCompose(catalog -> within(saved, SAVE_PATIENCE).thenApply(_ -> catalog))
                 .whenComplete((catalog, failure) -> {
                     reading = false;
                     startRead();
@@ -125,9 +126,9 @@ final class CatalogFollower {
                 });
     }
 
-    /** The controllers may answer a command of this node before its first heartbeat. */
-    private CompletableFuture<?> untilJoined() {
-        return joined.isDone() ? joined : CompletableFuture.anyOf(joined, loop.after(READ_TIMEOUT));
+    /** The controllers may answer a command of this node before its first heartbeat, and its disk may hang. */
+    private CompletableFuture<?> within(CompletableFuture<?> awaited, Duration patience) {
+        return awaited.isDone() ? awaited : CompletableFuture.anyOf(awaited, loop.after(patience));
     }
 
     private void poll(int generation) {

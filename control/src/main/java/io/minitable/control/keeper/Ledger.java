@@ -21,19 +21,20 @@ final class Ledger {
         return record == null ? retired : record.getWatermark();
     }
 
-    long agedSince(long tableId) {
-        return watermarks
-                .getOrDefault(tableId, WatermarkRecord.getDefaultInstance())
-                .getAgedSince();
+    WatermarkRecord record(long tableId) {
+        return watermarks.getOrDefault(tableId, WatermarkRecord.getDefaultInstance());
     }
 
-    long history(long tableId) {
-        return watermarks
-                .getOrDefault(tableId, WatermarkRecord.getDefaultInstance())
-                .getHistory();
+    long agedSince(long tableId) {
+        return record(tableId).getAgedSince();
     }
 
     void apply(WatermarkRecords command, CatalogEditor editor) {
+        if (command.getTouch()
+                || command.getTablesList().stream()
+                        .anyMatch(next -> record(next.getTableId()).getParked() && !next.getParked())) {
+            editor.touch();
+        }
         for (WatermarkRecord record : command.getTablesList()) {
             editor.catalog().table(record.getTableId()).ifPresent(table -> {
                 // The replica that had the new bands may have been given up meanwhile.

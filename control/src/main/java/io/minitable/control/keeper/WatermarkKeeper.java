@@ -12,7 +12,6 @@ import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.NodeRef;
-import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
@@ -30,8 +29,10 @@ import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,6 +55,9 @@ public final class WatermarkKeeper implements ControlPlugin {
     private final LagMeter lag;
     private final SortedSet<Long> tablesToJudge = new TreeSet<>();
     private final List<Poll> polls = new ArrayList<>();
+    private final SortedSet<Long> tablesToPark = new TreeSet<>();
+    private Map<Long, Long> watermarksAtLastLook = Map.of();
+    private boolean touchWanted;
     private boolean proposing;
     private volatile double oldestAgeSeconds = Double.NaN;
     private boolean leading;
@@ -73,6 +77,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         context.serve(
                 KeeperMethods.SAMPLE_STATUS, _ -> context.confirmLeadership().thenApply(_ -> status()));
         loop.every(Duration.ofSeconds(1), this::measureAge);
+        loop.every(Duration.ofSeconds(1), this::parkStuckTables);
         Gauge.builder("minitable.watermark.age", () -> oldestAgeSeconds)
                 .description("Age of the oldest watermark of any table; only the controllers' leader knows it")
                 .baseUnit("seconds")
@@ -98,7 +103,9 @@ public final class WatermarkKeeper implements ControlPlugin {
         WatermarkRecords raised = WatermarkRecords.parseFrom(command);
         ledger.apply(raised, catalog);
         if (leading) {
-            raised.getTablesList().forEach(table -> lag.record(context.clock().getNowMicros() - table.getWatermark()));
+            raised.getTablesList().stream()
+                    .filter(table -> !table.getParked())
+                    .forEach(table -> lag.record(context.clock().getNowMicros() - table.getWatermark()));
         }
         if (!polls.isEmpty()) {
             loop.execute(() -> List.copyOf(polls).stream()
@@ -136,6 +143,8 @@ public final class WatermarkKeeper implements ControlPlugin {
         reports.clear();
         doubts.forget();
         tablesToJudge.clear();
+        tablesToPark.clear();
+        touchWanted = false;
         List.copyOf(polls).forEach(poll -> Futures.complete(poll.over));
     }
 
@@ -143,31 +152,62 @@ public final class WatermarkKeeper implements ControlPlugin {
         reports.put(report);
         var _ = doubts.history();
         FrontierReportReply.Builder reply = FrontierReportReply.newBuilder();
-        for (ReplicaReport replica : report.getReplicasList()) {
-            context.catalog().table(replica.getTableId()).ifPresent(table -> {
-                tablesToJudge.add(table.id());
-                if (hasWatermark(table)) {
-                    reply.putWatermarks(table.id(), ledger.watermark(table.id()));
-                }
-                if (doubts.covers(table.descriptor())) {
-                    reply.addDoubtfulTableIds(table.id());
-                }
-            });
-        }
+        Map<Long, Boolean> hasSavedBoundByTable = new TreeMap<>();
+        report.getReplicasList()
+                .forEach(replica -> hasSavedBoundByTable.merge(
+                        replica.getTableId(), replica.getBoundIsFromFile(), Boolean::logicalOr));
+        hasSavedBoundByTable.forEach((tableId, hasSavedBound) -> context.catalog()
+                .table(tableId)
+                .ifPresent(table -> {
+                    tablesToJudge.add(tableId);
+                    if (hasWatermark(table)) {
+                        reply.putWatermarks(tableId, ledger.watermark(tableId));
+                    }
+                    if (doubts.covers(table.descriptor())) {
+                        reply.addDoubtfulTableIds(tableId);
+                    } else {
+                        touchWanted |= hasSavedBound && hasWatermark(table);
+                    }
+                }));
         raise();
         return reply.build();
+    }
+
+    private void parkStuckTables() {
+        Map<Long, Long> watermarks = new TreeMap<>();
+        if (leading) {
+            context.catalog().tables().stream()
+                    .filter(WatermarkKeeper::hasWatermark)
+                    .forEach(table -> watermarks.put(table.id(), ledger.watermark(table.id())));
+            watermarks.forEach((tableId, watermark) -> {
+                if (watermark.equals(watermarksAtLastLook.get(tableId))) {
+                    tablesToPark.add(tableId);
+                }
+            });
+            raise();
+        }
+        watermarksAtLastLook = watermarks;
     }
 
     private void raise() {
         if (proposing) {
             return;
         }
-        WatermarkRecords.Builder command = WatermarkRecords.newBuilder();
+        WatermarkRecords.Builder command = WatermarkRecords.newBuilder().setTouch(touchWanted);
         for (long tableId : tablesToJudge) {
             context.catalog().table(tableId).flatMap(this::next).ifPresent(command::addTables);
         }
+        command.getTablesList().forEach(rise -> tablesToPark.remove(rise.getTableId()));
+        for (long tableId : tablesToPark) {
+            context.catalog()
+                    .table(tableId)
+                    .flatMap(table -> doubts.park(table.descriptor()))
+                    .ifPresent(command::addTables);
+        }
         tablesToJudge.clear();
-        if (command.getTablesCount() > 0) {
+        tablesToPark.clear();
+        touchWanted = false;
+        if (command.getTablesCount() > 0 || command.getTouch()) {
             proposing = true;
             context.propose(this, command.build().toByteString())
                     .whenComplete((_, _) -> loop.execute(() -> {
@@ -184,6 +224,11 @@ public final class WatermarkKeeper implements ControlPlugin {
     private Optional<WatermarkRecord> next(Catalog.Table table) {
         return WatermarkRule.next(
                         table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()))
+                .or(() -> WatermarkRule.beforeBreak(
+                        table.descriptor(),
+                        reports,
+                        context.clock().getUnbrokenSinceMicros(),
+                        ledger.watermark(table.id())))
                 .filter(record -> record.getWatermark() <= context.clock().getNowMicros())
                 .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()))
                 .map(record -> doubts.stamp(record, table.descriptor()))
@@ -202,7 +247,8 @@ public final class WatermarkKeeper implements ControlPlugin {
                 .thenApply(_ -> {
                     WatermarkReply.Builder reply = WatermarkReply.newBuilder()
                             .setClock(context.clock())
-                            .setCatalogVersion(context.catalog().version());
+                            .setCatalogVersion(context.catalog().version())
+                            .setRecalls(context.catalog().state().getRecalledVersionsCount());
                     request.getTableIdsList().forEach(tableId -> reply.addTables(describe(tableId)));
                     return reply.build();
                 });

@@ -4,6 +4,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.Micros;
 import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /** Works out how far a table's watermark may rise, and which bands become ready with it. */
 final class WatermarkRule {
@@ -29,6 +31,27 @@ final class WatermarkRule {
      */
     static Optional<WatermarkRecord> next(TableDescriptor table, Reports reports, long era, long current) {
         return rise(table, reports, era, current).or(() -> withdrawal(table, reports, era, current));
+    }
+
+    /**
+     * Catches up with what the samples reached before the clock's last break, which a forgotten history may have given out. Such a
+     * timestamp has no known age, so it cannot pass for newer than it is.
+     */
+    static Optional<WatermarkRecord> beforeBreak(
+            TableDescriptor table, Reports reports, long unbrokenSinceMicros, long current) {
+        List<BandDescriptor> ready = readyBands(table);
+        if (ready.isEmpty() || current >= unbrokenSinceMicros) {
+            return Optional.empty();
+        }
+        long target = highestServed(table, reports, replica -> Span.of(replica, ready))
+                .orElse(current);
+        return target <= current || target >= unbrokenSinceMicros
+                ? Optional.empty()
+                : Optional.of(WatermarkRecord.newBuilder()
+                        .setTableId(table.getId())
+                        .setWatermark(target)
+                        .setAgedSince(unbrokenSinceMicros)
+                        .build());
     }
 
     /** Goes on without the ready bands from the first that no replica in reach has all of. They become ready again as new ones do. */
@@ -111,12 +134,17 @@ final class WatermarkRule {
 
     private static OptionalLong highestServed(TableDescriptor table, Reports reports, long era, int bandCount) {
         List<BandDescriptor> bands = table.getBandsList().subList(0, bandCount);
+        return highestServed(table, reports, replica -> Span.inEra(era, replica, bands));
+    }
+
+    private static OptionalLong highestServed(
+            TableDescriptor table, Reports reports, Function<ReplicaReport, Optional<Span>> span) {
         KeyRangeMap<Boolean> served = new KeyRangeMap<>();
         List<List<Span>> ranges = new ArrayList<>();
         for (ShardDescriptor shard : servingShards(table)) {
             served.put(Messages.range(shard.getKeys()), true);
             ranges.add(reports.of(shard).stream()
-                    .flatMap(replica -> Span.inEra(era, replica, bands).stream())
+                    .flatMap(replica -> span.apply(replica).stream())
                     .toList());
         }
         return served.gaps(KeyRange.ALL).isEmpty() ? highestInAll(ranges) : OptionalLong.empty();

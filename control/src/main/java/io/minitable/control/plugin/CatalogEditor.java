@@ -11,6 +11,9 @@ public interface CatalogEditor {
     /** Adds the table, or replaces the one with its name. The catalog's version rises unless nothing differs. */
     void put(TableDescriptor table);
 
+    /** Makes a new version that changes nothing else. */
+    void touch();
+
     /** An id that nothing in the cluster has had. */
     long nextId();
 }

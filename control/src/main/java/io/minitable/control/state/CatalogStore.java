@@ -79,6 +79,11 @@ final class CatalogStore implements CatalogEditor {
         publish(catalog.state().toBuilder().clearTables().addAllTables(tables));
     }
 
+    @Override
+    public void touch() {
+        edit(next -> next.setTouches(next.getTouches() + 1));
+    }
+
     /** Uses up an id, for a number that no table has as its ordinal or in the place of one. */
     long nextOrdinal() {
         long id = nextId();

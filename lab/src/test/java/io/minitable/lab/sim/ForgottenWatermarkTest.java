@@ -9,6 +9,7 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,10 +20,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ForgottenWatermarkTest {
     private final SampleScene scene = new SampleScene(1, Map.of("controller.repair_after", "5min"), "100%");
     private final List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
+    private final List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restoredControllersRefuseUntilTheyHaveANewerOne(boolean samplesRestart) {
+    void restoredControllersLearnItFromTheSamplesOrRefuse(boolean samplesRestart) {
         List<SimulatedNode.Backup> backups =
                 controllers.stream().map(SimulatedNode::backUp).toList();
         long last = writeAndGetStuck();
@@ -33,23 +35,27 @@ class ForgottenWatermarkTest {
         }
         controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
 
-        assertRefusedUntilItIsAbove(last);
+        assertLearnedOrRefused(last, samplesRestart);
     }
 
-    @Test
-    void aForcedControllerThatHadFallenBehindRefusesToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAForcedControllerThatHadFallenBehind(boolean samplesRestart) {
         SimulatedNode survivor = controllers.getLast();
         survivor.crash();
         scene.runSeconds(3);
         long last = writeAndGetStuck();
 
         controllers.forEach(SimulatedNode::crash);
+        if (samplesRestart) {
+            samples.forEach(SimulatedNode::restart);
+        }
         survivor.revive();
         scene.runSeconds(2);
         new Rescuer(scene.cluster, _ -> {}).forceControllers(survivor);
         controllers.subList(0, 2).forEach(SimulatedNode::wipe);
 
-        assertRefusedUntilItIsAbove(last);
+        assertLearnedOrRefused(last, samplesRestart);
     }
 
     @Test
@@ -61,6 +67,82 @@ class ForgottenWatermarkTest {
 
         assertThat(scene.watermark()).isEqualTo(last);
         scene.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"one is down", "both restart", "both stop"})
+    void theyDoSoWhateverHappensToTheSampleServers(String fate) {
+        long last = writeAndGetStuck();
+        scene.runSeconds(2);
+
+        for (int restart = 0; restart < 2; restart++) {
+            controllers.forEach(SimulatedNode::crash);
+            switch (fate) {
+                case "one is down" -> samples.getFirst().crash();
+                case "both restart" -> samples.forEach(SimulatedNode::restart);
+                default -> stopAndStart(samples);
+            }
+            controllers.forEach(SimulatedNode::revive);
+            scene.runSeconds(10);
+
+            assertThat(scene.watermark()).isEqualTo(last);
+        }
+        scene.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableWhoseTabletServersDoNotReturnWithTheOthersIsAnswered(boolean samplesStop) {
+        long last = scene.watermark();
+
+        controllers.forEach(SimulatedNode::crash);
+        scene.runSeconds(1);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::crash);
+        if (samplesStop) {
+            stopAndStart(samples);
+        }
+        controllers.forEach(SimulatedNode::revive);
+        scene.runSeconds(10);
+
+        assertThat(scene.watermark()).isGreaterThanOrEqualTo(last);
+        assertThat(scene.isReadable("100%", scene.watermark())).isTrue();
+        scene.finish();
+    }
+
+    @Test
+    void copiesFromAnEarlierStandstillEndNoDoubt() {
+        var _ = writeAndGetStuck();
+        scene.runSeconds(2);
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        scene.cluster.heal();
+        scene.runSeconds(5);
+        long last = writeAndGetStuck();
+
+        controllers.forEach(SimulatedNode::crash);
+        samples.forEach(SimulatedNode::restart);
+        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
+
+        assertRefusedUntilItIsAbove(last);
+    }
+
+    @Test
+    void norDoCopiesOfSampleServersThatHadBeenStopped() {
+        Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
+        controllers.forEach(node -> backups.put(node, node.backUp()));
+        for (SimulatedNode sample : samples) {
+            sample.stop();
+            backups.put(sample, sample.backUp());
+            sample.revive();
+            scene.cluster.awaitHealthy();
+        }
+        long last = writeAndGetStuckBriefly();
+
+        backups.keySet().forEach(SimulatedNode::crash);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::pause);
+        backups.forEach(SimulatedNode::restore);
+
+        assertRefusedUntilItIsAbove(last);
     }
 
     @Test
@@ -101,24 +183,44 @@ class ForgottenWatermarkTest {
         List<SimulatedNode.Backup> backups =
                 controllers.stream().map(SimulatedNode::backUp).toList();
         var _ = writeAndGetStuck();
+        samples.forEach(SimulatedNode::pause);
         controllers.forEach(SimulatedNode::crash);
         controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
         scene.runSeconds(10);
 
-        scene.cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::pause);
         scene.network.release();
         scene.world.runFor(Duration.ofMillis(10));
 
         assertThatThrownBy(scene::watermark).hasMessageContaining("may have forgotten");
     }
 
+    private static void stopAndStart(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::stop);
+        nodes.forEach(SimulatedNode::revive);
+    }
+
     private long writeAndGetStuck() {
+        var _ = writeAndGetStuckBriefly();
+        scene.runSeconds(2);
+        return scene.watermark();
+    }
+
+    private long writeAndGetStuckBriefly() {
         scene.runSeconds(2);
         scene.put(1);
         scene.workload.awaitFresh(TABLE);
         scene.replicas(1).subList(0, 2).forEach(SimulatedNode::pause);
-        scene.runSeconds(2);
         return scene.watermark();
+    }
+
+    private void assertLearnedOrRefused(long last, boolean samplesRestarted) {
+        if (samplesRestarted) {
+            assertRefusedUntilItIsAbove(last);
+        } else {
+            scene.runSeconds(10);
+            assertThat(scene.watermark()).isEqualTo(last);
+            scene.finish();
+        }
     }
 
     private void assertRefusedUntilItIsAbove(long last) {

@@ -116,8 +116,12 @@ public final class WatermarkReader {
                         "these controllers are behind this node: they were restored, or given up by a force");
             }
             cluster.clock().observe(reply.getClock(), sentNanos);
-            return catalogFrom(reply.getCatalogVersion())
-                    .thenApply(catalog -> new WatermarkReading(reply, catalog, cluster.clock()));
+            return catalogFrom(reply.getCatalogVersion()).thenApply(catalog -> {
+                if (catalog.state().getRecalledVersionsCount() > reply.getRecalls()) {
+                    throw SqlState.UNAVAILABLE.error("the controllers answered before they knew that they went back");
+                }
+                return new WatermarkReading(reply, catalog, cluster.clock());
+            });
         });
     }
 

@@ -36,6 +36,11 @@ public final class WatermarkReading {
         return !table(tableId).getInDoubt() && table(tableId).getWatermark() >= minimum;
     }
 
+    /** Whether the table's samples can be read at the timestamp. That holds even if a later watermark may have been forgotten. */
+    public boolean covers(long tableId, long timestamp) {
+        return table(tableId).getWatermark() >= timestamp;
+    }
+
     /** The table's watermark, which counts only for the rates that are {@link #isReady ready}. Fails with 57P03 if it is in doubt. */
     public long watermark(long tableId) {
         if (table(tableId).getInDoubt()) {

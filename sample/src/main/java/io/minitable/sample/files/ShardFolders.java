@@ -31,6 +31,7 @@ public final class ShardFolders implements ShardFiles {
 
     private final Path shards;
     private final Path aside;
+    private final Path bounds;
 
     private record Copy(long number, String kind, long shardId) {
         static Copy of(MatchResult name) {
@@ -45,6 +46,7 @@ public final class ShardFolders implements ShardFiles {
     public ShardFolders(Path root) {
         this.shards = Folders.create(root.resolve("shards"));
         this.aside = root.resolve("aside");
+        this.bounds = root.resolve("bounds-1");
     }
 
     /** The store's folder, which may not exist. */
@@ -72,7 +74,33 @@ public final class ShardFolders implements ShardFiles {
 
     @Override
     public Optional<ByteString> history(long shardId) {
-        Path file = record(shardId);
+        return read(record(shardId));
+    }
+
+    @Override
+    public void saveHistory(long shardId, ByteString record) {
+        write(record(shardId), record);
+    }
+
+    @Override
+    public void saveBounds(ByteString saved) {
+        write(bounds, saved);
+    }
+
+    @Override
+    public ByteString takeBounds() {
+        Optional<ByteString> saved = read(bounds);
+        try {
+            if (Files.deleteIfExists(bounds)) {
+                DurableFiles.syncEntryOf(shards);
+            }
+        } catch (IOException e) {
+            throw MinitableException.ofDisk("deleting " + bounds, e);
+        }
+        return saved.orElse(ByteString.EMPTY);
+    }
+
+    private static Optional<ByteString> read(Path file) {
         if (Files.notExists(file)) {
             return Optional.empty();
         }
@@ -83,12 +111,11 @@ public final class ShardFolders implements ShardFiles {
         }
     }
 
-    @Override
-    public void saveHistory(long shardId, ByteString record) {
+    private static void write(Path file, ByteString content) {
         try {
-            DurableFiles.replace(record(shardId), Checksummed.wrap(record.toByteArray()));
+            DurableFiles.replace(file, Checksummed.wrap(content.toByteArray()));
         } catch (IOException e) {
-            throw MinitableException.ofDisk("writing " + record(shardId), e);
+            throw MinitableException.ofDisk("writing " + file, e);
         }
     }
 

@@ -79,8 +79,14 @@ final class WatermarkChoice {
         return context.fixedWatermark();
     }
 
-    /** The watermarks as they are now, once they are beyond doubt. Fails with 55000 unless each table has a ready sample that is large enough. */
+    /** The watermarks as they are now, once they are beyond doubt or cover a fixed one. Fails with 55000 unless each table has a ready sample that is large enough. */
     WatermarkReading current() {
+        if (fixed().isPresent()) {
+            WatermarkReading first = context.cancellation().await(reader.read(tableIds, atLeastBriefly(remaining())));
+            if (covers(first, fixed().getAsLong())) {
+                return requireReady(first);
+            }
+        }
         return requireReady(context.cancellation().await(reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining()))));
     }
 
@@ -183,7 +189,7 @@ final class WatermarkChoice {
     }
 
     private WatermarkReading reach(WatermarkReading reading, long timestamp, String what) {
-        if (lowest(reading) >= timestamp) {
+        if (covers(reading, timestamp)) {
             return reading;
         }
         Duration limit = Collections.min(List.of(settings.maxStaleness(), Duration.ofDays(1)));
@@ -226,6 +232,10 @@ final class WatermarkChoice {
             }
         });
         return reading;
+    }
+
+    private boolean covers(WatermarkReading reading, long timestamp) {
+        return tableIds.stream().allMatch(id -> reading.covers(id, timestamp));
     }
 
     private long lowest(WatermarkReading reading) {
