@@ -56,6 +56,9 @@ public interface ReplicationHost<R> {
     /** Removes the local replica if {@code members} are committed, newer than its own, and omit it. */
     void evict(long groupId, GroupMembers members);
 
+    /** Removes a local replica of a history that is lost, whose members may be newer than those of the group that goes on. */
+    void supplant(long groupId, GroupMembers members);
+
     /** Ends a group for good. Replicas on other nodes follow when they next ask this one. */
     void dissolve(long groupId);
 

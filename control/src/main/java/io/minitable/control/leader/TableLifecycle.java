@@ -266,7 +266,11 @@ final class TableLifecycle {
                     .setTableDropped(true)
                     .build());
         }
-        return known.filter(tablet -> !isMember(tablet, nodeId) && tablets.status(tabletId).move == null)
+        // A move's target may be a member before the directory knows. But a move waits for the end of an old replica
+        // there.
+        boolean isStranded = replica.getTableId() != 0 && replica.getCondition() != ReplicaCondition.REPLICA_HEALTHY;
+        return known.filter(
+                        tablet -> !isMember(tablet, nodeId) && (isStranded || tablets.status(tabletId).move == null))
                 .map(tablet -> DeleteReplicaRequest.newBuilder()
                         .setTabletId(tabletId)
                         .setCurrent(tablet)

@@ -209,6 +209,14 @@ public final class Host<R> implements ReplicationHost<R> {
     public void evict(long groupId, GroupMembers members) {
         Replica<R> replica = replicas.get(groupId);
         if (replica != null && replica.isRemovedBy(members)) {
+            supplant(groupId, members);
+        }
+    }
+
+    @Override
+    public void supplant(long groupId, GroupMembers members) {
+        Replica<R> replica = replicas.get(groupId);
+        if (replica != null) {
             remove(replica, members, () -> store.release(groupId));
         }
     }

@@ -70,9 +70,21 @@ final class Reconfiguration {
         }
     }
 
+    /**
+     * A node that still has a log of the group is told to remove it, and is added only then. That log may be of a history that
+     * the voters have forgotten, whose entries have the same terms and indexes as theirs.
+     */
     void receive(NodeRef sender, GroupMessage.Report report) {
-        if (report.getNonce() == nonce) {
+        if (report.getNonce() != nonce) {
+            return;
+        }
+        if (report.getLastIndex() == 0) {
             runs.put(sender.getId(), report.getRun());
+        } else {
+            GroupMessage.Builder members = GroupMessage.newBuilder()
+                    .setGroupId(log.groupId())
+                    .setReport(GroupMessage.Report.newBuilder().setMembers(log.committedMembers()));
+            surroundings.outbox().send(sender, members.build());
         }
     }
 

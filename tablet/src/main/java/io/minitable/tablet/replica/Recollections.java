@@ -286,6 +286,13 @@ public final class Recollections {
                 .thenCompose(_ -> Futures.done());
     }
 
+    /** Whether it has no leader, its history has been found lost, and all its rows are in a file. */
+    public boolean isKeptAsLost(Replica replica) {
+        return replica.isServing()
+                && replica.group().leader().isEmpty()
+                && replica.lineage().equals(copied.get(replica.id()));
+    }
+
     private CompletableFuture<Void> copyAside(Replica replica) {
         Lineage lineage = replica.lineage();
         FrozenTablet rows = replica.tablet().freeze();

@@ -186,6 +186,8 @@ public final class AdminService {
                         .thenRun(() -> {
                             if (request.getAbsorbed()) {
                                 host.end(request.getTabletId());
+                            } else if (replica != null && recollections.isKeptAsLost(replica)) {
+                                host.supplant(request.getTabletId(), members);
                             } else {
                                 host.evict(request.getTabletId(), members);
                             }
