@@ -18,7 +18,7 @@ left out arrays, large tables and correlated ones.
 **Cost.** Not measured. A shared table's final query always runs in DuckDB, no outer condition is moved into it, and a join with it runs at the
 gateway. Below 100%, a query with probes reads its copies as well as the shared table.
 
-**Left.** Below 100%, two uses stay apart if one reads a dimension whole and the other its sample, or if both ask for `minitable_low` or
-`minitable_high`. A shared table is computed even if only a branch of `CASE` that no row takes uses it, so its errors are the query's.
+**Mended later.** Below 100%, two uses stayed apart if both asked for bounds, or if one read a dimension whole and the other its sample. Bounds that several uses ask for are now columns of the table itself
+(`SharedBounds`), and a scan that is whole in one copy is whole in all. An expression of such bounds loses the correlation of its terms, so its interval is wider. [Needless errors](a-shared-common-table-fails-unneeded.md) were mended too.
 
-**Test.** `SameAsPostgresTest.theUsesOfACommonTableAgree`. `SampledCommonTableTest.usesWithBoundsAgree` is expected to fail, and shows two uses that ask for bounds.
+**Test.** `SameAsPostgresTest.theUsesOfACommonTableAgree`. `SampledCommonTableTest` has the uses with bounds and with a dimension.

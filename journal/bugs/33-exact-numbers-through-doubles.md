@@ -14,8 +14,10 @@ A sample, which first tries doubles, runs again if the terms of a difference can
 
 **Cost.** Not measured. A variance of a numeric of over 14 digits takes three or six more sums, and runs in DuckDB on samples.
 
-**Left.** Large quotients of both signs that cancel inside one sum, on a sample or with `DISTINCT`, can leave a double with fewer right digits than the guard assumes.
-A test of each row would keep all sums of quotients out of the sample executor. `quotientsThatCancelInsideASumAreExactOnASample` is expected to fail.
-Arrays of quotients are compared as doubles, now with the notice.
+**Mended later.** Large quotients of both signs that cancelled inside one sum left wrong digits: when rounded on a sample or with `DISTINCT`, and when shown or cast to a float anywhere. The sum of the terms' sizes now
+runs beside it. If that is over 10⁷ and 1,000 times the result, the query runs again with exact digits everywhere, and a `DISTINCT` sum fails with `22003`. That costs one more sum of doubles on the source and on whole samples, which was not timed.
+`SameAsPostgresTest.quotientsThatCancelInsideASumAreExact` shows it.
+
+**Left.** Arrays of quotients are compared as doubles, now with the notice.
 
 **Tests.** In `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.

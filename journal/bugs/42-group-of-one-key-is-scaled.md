@@ -14,7 +14,10 @@ No list can be whole, since `lower(url)` tells keys apart in one table and not i
 **Cost.** Small groups of several keys, such as `id / 10` at 1%, look the same in a sample and are refused too. Below 100%, a top list by an expression of the key brings all
 its groups to the gateway, since the check needs them. That was not measured.
 
-**Left.** A unique column outside the key is scaled, with the notice about few rows. No fix exists: each row in a group of its own, and one sampled row from each group of a few, are the same sample.
-Refusing both would refuse every listing of thin groups. A window's check counts rows, so copies of a row hide from it.
+**Mended later.** A unique column outside the key was scaled. Each row in a group of its own, and one sampled row from each group of a few, are the same sample, but the scaled total is far off for both. So a listing of totals
+is refused if it has 20 or more groups and none has a second sampled row. That is read from the answer's first rows, and costs no probe. Who asks for bounds is answered. So are series over time, since two panels of `bench/corpus` were refused now and then.
 
-**Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before. `MisleadingEstimatesTest.aGroupByAUniqueColumn` is expected to fail.
+**Left.** Fewer than 20 such groups, as under a small `LIMIT`, or such groups beside one of several rows, such as NULL's, are scaled, with the notice about few rows. Telling that takes all the groups, and so would end the cutting of groups on the shards.
+A window's check counts rows, so copies of a row hide from it.
+
+**Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before. `MisleadingEstimatesTest.aGroupByAUniqueColumn` failed before, and `aFewGroupsOfAUniqueColumn` is expected to fail.

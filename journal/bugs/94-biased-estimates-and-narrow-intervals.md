@@ -1,6 +1,6 @@
 # Some biased estimates pass, distinct counts can be far off, and some intervals were too narrow
 
-**Found by** review of the journal's own measurements. One part is mended, and two are open.
+**Found by** review of the journal's own measurements. One part is mended, and two are mended in part.
 
 ## Intervals at an earlier watermark: mended
 
@@ -16,7 +16,7 @@
 
 **Test.** `PastBoundsTest`, whose two cases failed before.
 
-## Biased queries over groups: open
+## Biased queries over groups: mended in part
 
 The manual gave 3.8%, which was measured on shapes that the rules had been tuned to. It now gives the figure for six new shapes: a bell, three tiers, a daily wave, a shallow Zipf law, two levels and uniform sizes.
 These are 60 queries on each, on 12 samples, with seed 41. Seed 43 had 56 of 468 biased ones answered (12.0%) and 35 of 972 safe ones refused, so the manual gives both seeds together: 8.3% and 5.2%.
@@ -31,9 +31,25 @@ These are 60 queries on each, on 12 samples, with seed 41. Seed 43 had 56 of 468
 Each refuses two to five more safe runs for each biased one that it stops. The last also refused the largest host of `ProbesTest`, and still answered the largest of 22 equal groups 21% too high. None was kept.
 What passes is a maximum or a threshold among groups that differ by about their noise, where the fair and the biased case give much the same sample.
 
-**Test.** `MisleadingEstimatesTest.theLargestOfEqualGroups` is expected to fail.
+**Fix.** Those rules looked at the winner's lead, which luck makes large. `Rivals` looks at the spread of all the groups within five standard errors of it, less their noise. What noise explains of the winner's distance from their mean is luck,
+and over 10% of the answer is refused. A prototype drew 30,000 samples of 4 to 100 groups, with 40 to 1,000 sampled rows each:
 
-## Distinct counts: open
+| allowance for chance in the spread | answered, of 6,160 with a bias over 15% | refused, of 9,920 with one under 3% |
+| --- | --- | --- |
+| none | 8.1% | 2.6% |
+| **half a standard error** | 4.1% | 4.7% |
+| one | 2.6% | 8.2% |
+
+An aggregate of the groups over a threshold is refused if at least four are within a standard error of it, and they are three quarters as many as pass. On `BiasTest`, the biased runs that were answered went from 29 to 25 of 879,
+and the safe ones that were refused from 24 to 28 of 912. The six other shapes were not run again.
+
+**Cost.** One more pass over the groups at the gateway, for each such maximum or threshold.
+
+**Left.** A sum of the first few of near-equal groups, the largest of their averages, and a window's `max` have only the check of drift. The first was 19% too high in `BiasTest`, and answered in 5 runs of 12.
+
+**Test.** `MisleadingEstimatesTest.theLargestAndSmallestOfEqualGroups` and `theNumberOfEqualGroupsOverABar`, of whose 8 cases 6 failed before. `theSumOfTheFirstOfEqualGroups` is expected to fail.
+
+## Distinct counts: mended in part
 
 A prototype drew 880 samples of 22 laws, at 10% to 0.01%. Of the estimates, 277 were off more than twofold, and 366 were within 25%.
 
@@ -44,7 +60,27 @@ A prototype drew 880 samples of 22 laws, at 10% to 0.01%. Of the estimates, 277 
 | over 10-fold | 43% | 13% |
 | fewer than 20 values were seen twice | 30% | 29% |
 
-The only rule that stops the bad ones refuses half of the good ones, and the manual promises these counts with a notice. A sample in which most values occur once is the same whether they are unique or come in dozens. So the
-notice and the interval stay.
+The only rule that stops the bad ones refuses half of the good ones. A sample in which most values occur once is the same whether they are unique or come in dozens.
 
-**Test.** `MisleadingEstimatesTest.aDistinctCountOfRareAndFrequentValues` is expected to fail.
+**Fix.** A count over the whole table is refused if its high bound is over 16 times its low one, unless the query asks for a bound. And a count of few values, which came to 78 languages of 6 in a thin group, is kept within those of its table.
+A survey of at most 50,000 sampled rows finds that number.
+
+**Cost.** Below 100%, each distinct count of a plain expression takes one more read of every shard, before the query's own. It was not timed on a quiet machine.
+
+**Left.** The counts of groups are not refused. In the panels of `bench/`, those whose bounds were that far apart were often wrong twofold or more. But such panels are 3% of the first corpus and 14% of the third by weight, and the aim is to refuse at most 2%.
+They keep their notice and their interval. Under the limit of 16, a count can still be off severalfold.
+
+**Test.** `aThinGroupHasNoMoreValuesThanItsTable` and `aDistinctCountOfRareAndFrequentValues` in `MisleadingEstimatesTest` failed before. `aGroupsDistinctCountOfRareAndFrequentValues` is expected to fail.
+
+## The panels that are refused
+
+By weight, for six analysts, on tables of 600,000 rows:
+
+| corpus | 1% | 5% | 50% | which |
+| --- | --- | --- | --- | --- |
+| `bench/corpus` | 1.90% | 0.76% | 0.76% | `slowest_big_hosts`, and at 1% `hosts_big_number` |
+| `bench/second-corpus` | 4.74% | 4.74% | 2.11% | `repeat_buyers`, and below 50% `shared_cards` |
+| `bench/third-corpus` | 1.53% | 1.22% | 0.92% | `viewing_days`, and now and then `search_cloud` |
+
+The second is over the aim of 2%, and rightly so. Unchecked at 5%, `shared_cards` lists none of the true 20 cards. `repeat_buyers` says that 781 customers have ten orders or more and nobody has fewer, where 11,946 have one and
+one has ten. At 50% it finds nobody with an odd number.

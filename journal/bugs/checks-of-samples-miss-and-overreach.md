@@ -11,6 +11,9 @@
 | `ORDER BY avg(…)` in a subquery with the `LIMIT` outside, after a key that ties, or of a correlated subquery; `min … DESC` | Thin groups won. | A limit is moved down to its sort. An estimate has a `Lean`: it rises with its sampled rows, falls, or is extreme by chance. That is followed through arithmetic, and decides which orders are checked. |
 | A top 100 by `ln(count(*))` or `-count(*)` | Refused. | The same. |
 | `HAVING avg(x) > c` | 47 hosts where the source has none. | Refused if thin groups pass twice as often as others, and are over a quarter of those that pass. |
+| `SELECT 'errors' … HAVING count(*) > 0` | No row. | Where no row can be missing by chance, a filter's false is a claim too. |
+| `count(DISTINCT)` of few values, by thin groups | 8 booleans. | [It is kept within its table's.](94-biased-estimates-and-narrow-intervals.md) |
+| A total of a dimension in a `UNION ALL` beside a sample's | It was sampled. | Tables meet at a set operation as they do at a join. |
 | A top ten joined to another sample on `lower(hs.host) = t.host` | No rows of ten. | A listing of another table's rows that match top groups is refused if it finds none, or one for nearly each group. That also covers unique columns outside the key. |
 | `avg(ok::int) = 1 … ORDER BY count(*) DESC LIMIT 3`, and the top five of `split_part(url, '/', 3)` | Refused, for groups that were never shown. | `DeferChecks` moves these checks above limits, filters and joins. |
 | A sum over thin groups of `round(sum(bytes) / 1024.0, 2)` | Refused. | `Rounding` follows the most that a total can have lost. Only that is doubted, times the groups that a thin one stands for. |

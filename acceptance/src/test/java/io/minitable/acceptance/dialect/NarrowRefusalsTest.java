@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,12 +52,21 @@ class NarrowRefusalsTest {
     }
 
     @Test
-    @KnownBug(value = "a shared common table is computed though no row needs it", failsWith = "by zero")
     void aSharedCommonTableThatNoRowNeedsCannotFail() throws SQLException {
         assertThat(TestCluster.shared()
                         .query("WITH k AS (SELECT 10 / z q FROM narrow ORDER BY id LIMIT 3)"
                                 + " SELECT CASE WHEN z > 0 THEN (SELECT max(q) FROM k) + (SELECT min(q) FROM k) ELSE 0 END"
                                 + " FROM narrow WHERE id = 1"))
+                .containsExactly(List.of("0"));
+    }
+
+    @Test
+    void norCanOneThatReadsAnother() throws SQLException {
+        assertThat(
+                        TestCluster.shared()
+                                .query(
+                                        "WITH j AS (SELECT id, z FROM narrow ORDER BY id LIMIT 3), k AS (SELECT sum(10 / z::float8) q FROM j)"
+                                                + " SELECT coalesce(z, (SELECT q FROM k), (SELECT -q FROM k)) FROM j WHERE id = 1"))
                 .containsExactly(List.of("0"));
     }
 }

@@ -407,13 +407,21 @@ class SameAsPostgresTest {
                         "select (sum((id + 1e17) / 2.0) - count(*) * 5e16)::float8, (max((id + 1e17) / 2.0) - 5e16)::float8 from mixed"));
     }
 
-    @Test
-    @KnownBug(
-            value = "on a sample, large quotients that cancel inside a sum leave wrong digits",
-            failsWith = "column 1 differs")
-    void quotientsThatCancelInsideASumAreExactOnASample() throws SQLException {
+    /** The terms cancel only over all the rows. */
+    @ParameterizedTest
+    @EnumSource(names = {"SOURCE", "WHOLE_SAMPLE"})
+    void quotientsThatCancelInsideASumAreExact(Reading reading) throws SQLException {
         assertSameText(
-                Reading.WHOLE_SAMPLE, List.of("select round(sum((id + 1e18) / 2.0 * (1 - id % 2 * 2)), 2) from mixed"));
+                reading,
+                Stream.of(
+                                "round(sum(#), 2)",
+                                "round(avg(#), 2)",
+                                "sum(#)",
+                                "sum(#)::float8",
+                                "round(sum(#) over (), 2)")
+                        .map(total -> "select %s from mixed"
+                                .formatted(total.replace("#", "(id + 1e18) / 2.0 * (1 - id % 2 * 2)")))
+                        .toList());
     }
 
     @Test

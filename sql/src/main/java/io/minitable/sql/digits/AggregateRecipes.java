@@ -39,7 +39,7 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
         if (original.type().isFixedNumeric()) {
             return overMixedScales();
         }
-        return effort == Effort.AGGREGATES
+        return effort.coversAggregates()
                         && original.arguments().size() == 1
                         && value().type().isFloatingNumeric()
                 ? ofQuotients()

@@ -111,7 +111,10 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
 
     /** Where terms have cancelled, the double has few right digits left, or none. */
     private Scalar asFloat(Cast cast) {
-        RecipeSource rows = cast.value() instanceof Call call && call.name().matches("[-+]") ? source : plain;
+        RecipeSource rows = effort == Effort.EVERYWHERE
+                        || (cast.value() instanceof Call call && call.name().matches("[-+]"))
+                ? source
+                : plain;
         var bounds = new ErrorBounds(rows);
         Optional<Scalar> recipe = rows.recipe(cast.value());
         if (recipe.isEmpty()) {
@@ -203,7 +206,7 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
 
     /** The error of a sum whose terms cancel. It is allowed for where that costs only a second run. Those who ask for many digits have small terms. */
     private Scalar slack(Scalar value, int digits) {
-        Scalar unseen = Numbers.real(effort == Effort.AGGREGATES ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
+        Scalar unseen = Numbers.real(effort.coversAggregates() ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
         return ErrorBounds.ofWrittenTerms(value)
                 .<Scalar>map(error -> PlanFunction.SUM.call(SqlType.DOUBLE, unseen, error))
                 .orElse(unseen);

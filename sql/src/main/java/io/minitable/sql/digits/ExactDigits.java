@@ -32,7 +32,8 @@ public record ExactDigits(Relation relation, List<String> floatingColumns, boole
         List<String> floating = new ArrayList<>();
         for (Binding column : top.bindings()) {
             String name = column.variable().name();
-            Optional<RecipeSearch.Found> found = new RecipeSearch(variables, Effort.PLAIN).of(rows, column.value());
+            Optional<RecipeSearch.Found> found =
+                    new RecipeSearch(variables, estimated ? Effort.PLAIN : effort.ofResults()).of(rows, column.value());
             if (found.isPresent()) {
                 rows = found.get().relation();
             } else if (isFloating(column)) {

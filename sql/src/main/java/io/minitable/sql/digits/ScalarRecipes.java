@@ -36,6 +36,8 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, Effort effort
             when type.isFloatingNumeric() || Math.max(number.scale(), 0) != type.scale() ->
                 Optional.of(Recipe.word(number));
             case Cast cast -> cast(cast);
+            case Scalar.Raw test
+            when Numbers.isTestOfCancelling(test) -> of(test.arguments().getFirst());
             case Call call when Variant.isMarker(call) -> of(call.arguments().getFirst());
             case Call call
             when call.type().is(PgType.NUMERIC) && Recipe.behind(call).isEmpty() -> call(call);

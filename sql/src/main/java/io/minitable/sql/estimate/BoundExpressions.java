@@ -29,19 +29,30 @@ public final class BoundExpressions {
     private final Rate rate;
     private final EstimatedColumns estimated;
 
-    private BoundExpressions(Variables variables, Rate rate, EstimatedColumns estimated) {
+    private final SharedBounds shared;
+
+    private BoundExpressions(Variables variables, Rate rate, SharedBounds shared) {
         this.variables = variables;
         this.rate = rate;
-        this.estimated = estimated;
+        this.shared = shared;
+        this.estimated = new EstimatedColumns(shared.query());
     }
 
     /** With all the rows, every value is its own bound. */
     public static Relation apply(Relation query, Variables variables, Rate rate) {
-        return rate.isWhole()
-                ? Trees.replaceAll(
-                        query,
-                        part -> sideOf(part).isPresent() ? part.children().getFirst() : part)
-                : new BoundExpressions(variables, rate, new EstimatedColumns(query)).rewrite(query);
+        if (rate.isWhole() || !Trees.containsScalar(query, part -> sideOf(part).isPresent())) {
+            return Trees.replaceAll(
+                    query, part -> sideOf(part).isPresent() ? part.children().getFirst() : part);
+        }
+        // A trial shows which bounds the uses of common tables ask for.
+        var trial = new SharedBounds(query, _ -> true, variables);
+        Relation _ = new BoundExpressions(variables, rate, trial).rewrite(trial.query());
+        var shared = new SharedBounds(query, trial.askedOfSeveralUses()::contains, variables);
+        return new BoundExpressions(variables, rate, shared).rewrite(shared.query());
+    }
+
+    SharedBounds shared() {
+        return shared;
     }
 
     /** The call as the binder makes it. */

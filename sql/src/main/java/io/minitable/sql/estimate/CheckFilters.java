@@ -63,6 +63,7 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
                             : ThinGroups.doubted(rows.with(input)))
                     .relation();
         }
+        input = Cuts.withBarsTested(input, conditions, reader);
         Relation passed =
                 Conditions.filter(picksByOwnEstimate ? ThinGroups.doubtedForEachRow(input, scaling) : input, rewritten);
         if (!contests.isEmpty()) {

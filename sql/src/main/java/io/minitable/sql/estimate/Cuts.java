@@ -5,6 +5,7 @@ import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -75,16 +76,47 @@ record Cuts(Scaling scaling, Lineage input) {
 
     /** Whether the condition keeps only large groups, which a sample finds well. */
     static boolean keepsLeaders(Scalar condition, ScalarReader reader) {
+        return testIn(condition, reader)
+                .filter(test -> test.kind() == Kind.TOTAL
+                        ? test.isFloor() && !test.asksForPresence()
+                        : test.kind() == Kind.RANK && Set.of("<", "<=", "=").contains(test.operator))
+                .isPresent();
+    }
+
+    private static Optional<Test> testIn(Scalar condition, ScalarReader reader) {
         return condition instanceof Call call
-                && Test.of(
-                                call,
-                                call.arguments().stream().map(reader::read).toList(),
-                                reader.nested().scaling())
-                        .filter(test -> test.kind() == Kind.TOTAL
-                                ? test.isFloor() && !test.asksForPresence()
-                                : test.kind() == Kind.RANK
-                                        && Set.of("<", "<=", "=").contains(test.operator))
-                        .isPresent();
+                        && Conditions.mirrored(call.name()).isPresent()
+                ? Test.of(
+                        call,
+                        call.arguments().stream().map(reader::read).toList(),
+                        reader.nested().scaling())
+                : Optional.empty();
+    }
+
+    /** The groups, with a test of their {@link Rivals} for each cut by size in these expressions. */
+    static Relation withBarsTested(Relation groups, List<Scalar> expressions, ScalarReader reader) {
+        Relation tested = groups;
+        for (Scalar expression : expressions) {
+            tested = withBarsTested(withBarTested(tested, expression, reader), expression.children(), reader);
+        }
+        return tested;
+    }
+
+    private static Relation withBarTested(Relation groups, Scalar condition, ScalarReader reader) {
+        Scaling scaling = reader.nested().scaling();
+        Variable support = reader.input().support();
+        if (support == null
+                || !reader.input().shape().isGroups()
+                || scaling.rate().isWhole()) {
+            return groups;
+        }
+        return testIn(condition, reader)
+                .filter(test -> test.kind() == Kind.TOTAL
+                        && ORDERINGS.contains(test.operator)
+                        && !test.asksForPresence()
+                        && Numbers.isNumber(test.bar.scalar().type()))
+                .map(test -> Rivals.testedAtBar(groups, test.estimate, test.bar.scalar(), support, scaling))
+                .orElse(groups);
     }
 
     /** Whether it is a threshold that no sample could apply to thin groups, and which is left for the data to decide. */

@@ -59,12 +59,16 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
         if (!Trees.isMovable(value)) {
             return Stream.empty();
         }
-        List<Scalar> own = Stream.of(inSmallTable(value), inList(value), inRange(value))
+        List<Scalar> own = Stream.of(ofType(value), inSmallTable(value), inList(value), inRange(value))
                 .flatMap(Optional::stream)
                 .toList();
         return own.isEmpty()
                 ? varyingPart(value).filter(_ -> isStrict(value)).stream().flatMap(this::capsOf)
                 : own.stream();
+    }
+
+    private static Optional<Scalar> ofType(Scalar value) {
+        return Optional.<Scalar>of(Scalars.integer(2)).filter(_ -> value.type().is(PgType.BOOL));
     }
 
     private static boolean isStrict(Scalar value) {

@@ -14,6 +14,7 @@ import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.stream.Collectors;
  * A query that is ready to run on samples.
  *
  * @param hasSupport whether the relation has an added last column with the sampled rows behind each row
+ * @param listsBareTotals whether it lists groups, other than spans of time, with scaled totals and no bounds
  * @param caveats what the analyst must be told
  * @param steps what was done to each aggregate, for {@code EXPLAIN}
  * @param inquiry what the bounds would like to know. Given the answers, the rewrite gives better ones.
@@ -35,6 +37,7 @@ import java.util.stream.Collectors;
 public record Estimates(
         Relation relation,
         boolean hasSupport,
+        boolean listsBareTotals,
         Set<Caveat> caveats,
         List<String> steps,
         Inquiry inquiry,
@@ -80,11 +83,30 @@ public record Estimates(
         return new Estimates(
                 new FollowTails(inquiry, variables).apply(relation),
                 result.support() != null,
+                !rate.isWhole() && listsBareTotals(result, query.columns()),
                 rate.isWhole() ? Set.of() : scaling.caveats(),
                 rate.isWhole() ? List.of() : scaling.steps(),
                 inquiry,
                 split,
                 scaling.sampledTogether());
+    }
+
+    private static boolean listsBareTotals(Lineage result, List<Variable> columns) {
+        return result.shape().isGroups()
+                && columns.stream().anyMatch(column -> result.meaningOf(column).kind() == Kind.TOTAL)
+                && !Trees.containsScalar(result.relation(), Variant::isBound)
+                && !Trees.contains(result.relation(), Estimates::hasTimeBuckets);
+    }
+
+    /** However sparse a series is, any stretch of it adds up fairly. */
+    private static boolean hasTimeBuckets(Relation operator) {
+        return operator instanceof Relation.Aggregation groups
+                && groups.keys().stream()
+                        .flatMap(key -> key.value().children().stream())
+                        .anyMatch(operand -> Scalars.contains(
+                                operand,
+                                part -> part.type().is(PgType.TIMESTAMP)
+                                        || part.type().is(PgType.TIMESTAMPTZ)));
     }
 
     /**

@@ -48,6 +48,14 @@ record GroupAggregates(ScalarReader reader) {
         return rewritten.map(operand -> operand.equals(total) ? doubted : operand);
     }
 
+    boolean isExtremeOfTotals(Aggregate aggregate) {
+        return Set.of("min", "max").contains(aggregate.name())
+                && aggregate.filter() == null
+                && Numbers.isNumber(aggregate.type())
+                && Trees.isMovable(aggregate)
+                && kindOf(aggregate.arguments().getFirst()) == Kind.TOTAL;
+    }
+
     /** Whether it only carries a label or a place along, as the wrappers of BI tools do to sort by them. */
     boolean carriesLabel(Aggregate aggregate) {
         Kind kind = kindOf(aggregate);

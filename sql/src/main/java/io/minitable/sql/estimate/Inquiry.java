@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * What the bounds of one query ask about the outliers of its tables. A query is rewritten once to learn the questions, and
+ * What the bounds of one query ask about the outliers of its tables, and its distinct counts about their values. A query is rewritten once to learn the questions, and
  * again with the {@link Findings}.
  */
 public final class Inquiry {
@@ -17,6 +17,8 @@ public final class Inquiry {
     private final Predicate<Scan> isSampled;
     private final Set<StoredColumn> columns = new LinkedHashSet<>();
     private final Set<Survey> surveys = new LinkedHashSet<>();
+
+    private final Set<Survey> valueSurveys = new LinkedHashSet<>();
 
     Inquiry(Findings findings, Predicate<Scan> isSampled) {
         this.findings = findings;
@@ -30,6 +32,16 @@ public final class Inquiry {
 
     public List<Survey> surveys() {
         return List.copyOf(surveys);
+    }
+
+    /** The arguments of distinct counts, of which it is asked whether they have few values. */
+    public List<Survey> valueSurveys() {
+        return List.copyOf(valueSurveys);
+    }
+
+    Optional<Long> fewValues(Survey survey) {
+        valueSurveys.add(survey);
+        return Optional.ofNullable(findings.fewValues().get(survey));
     }
 
     Findings findings() {

@@ -22,6 +22,15 @@ public enum Refusal {
     LONE_KEYS(
             "nearly every group has one sampled key, and a sample cannot tell whether it has others to scale for",
             "Group by the primary key's own columns for exact groups, use a larger sample or coarser groups"),
+    LONE_ROWS(
+            "every group has one sampled row, and a sample cannot tell whether it has others to scale for",
+            "Select minitable_low() and minitable_high() beside the estimate, use a larger sample or coarser groups"),
+    TOO_FEW_REPEATS(
+            "too few sampled values repeat to tell how many distinct ones the table has",
+            "Select minitable_low() and minitable_high() beside the count, use a larger sample"),
+    CLOSE_RIVALS(
+            "the groups are so nearly equal that sampling noise decides which are the largest, the smallest or over a threshold",
+            "List the groups with their bounds, use a larger sample or coarser groups"),
     NO_WITNESS(
             "no sampled row matches, and a sample cannot tell that none exists",
             "List the count with minitable_high(count(...)), use a larger sample"),

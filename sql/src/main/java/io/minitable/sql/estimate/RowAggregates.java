@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Estimates the aggregates of one aggregation over sampled rows. */
 final class RowAggregates {
@@ -182,9 +184,30 @@ final class RowAggregates {
         if (isEstimate) {
             scaling.note(Caveat.DISTINCT);
         }
-        return new Read(
-                cap.apply(bounds().distinct(input.key().isUnique() ? count : withoutCopies(count)), counted),
-                new Meaning(Kind.STATISTIC, isEstimate ? scaling.oneRow() : null));
+        Aggregate once = input.key().isUnique() ? count : withoutCopies(count);
+        Function<Side, Scalar> value = side -> cap.apply(bounds().distinct(once.withSide(side)), counted);
+        Scalar seen = aggregates.add(once.withSide(Side.ESTIMATE));
+        var meaning = new Meaning(Kind.STATISTIC, isEstimate ? scaling.oneRow() : null);
+        Optional<Long> fewValues = count.side() == Side.HIGH ? Optional.empty() : fewValuesOf(count);
+        if (fewValues.isPresent()) {
+            // A thin group cannot have shown more values than it has rows, and comes near to more by chance.
+            return new Read(
+                    Extrapolation.atMost(value.apply(count.side()), seen, fewValues.get()),
+                    fewValues.get() < ThinGroups.ROWS ? meaning : meaning.with(Lean.CHANCE));
+        }
+        boolean standsAlone = isOfWholeTable()
+                && !scaling.rate().isWhole()
+                && aggregation.aggregates().stream()
+                        .allMatch(other -> ((Aggregate) other.value()).side() == Side.ESTIMATE);
+        return new Read(standsAlone ? Extrapolation.unlessUnbounded(value, seen) : value.apply(count.side()), meaning);
+    }
+
+    private Optional<Long> fewValuesOf(Aggregate count) {
+        return Survey.of(input.relation(), count, Set.of())
+                .filter(survey -> !survey.value().type().kind().isArray()
+                        && !scaling.rate().isWhole()
+                        && scaling.inquiry().isSampled(survey.scan()))
+                .flatMap(scaling.inquiry()::fewValues);
     }
 
     /** Counts each sampled row once in each group. Subtotals would need that done again for each of their sets. */

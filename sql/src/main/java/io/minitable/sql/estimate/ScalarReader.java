@@ -41,7 +41,12 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
 
     /** Reads a whole condition, which must not pick anything because rows are absent. */
     Read readCondition(Scalar condition) {
-        Read read = readAnswer(condition, Claims.IF_TRUE);
+        Meaning meaning = read(condition).meaning();
+        // Where no row or group can be missing by chance, one that is left out is a claim too.
+        boolean decidesAlone = meaning.kind().isEstimate()
+                && (nested.scaling().isUniform(condition)
+                        || (input.shape() == Shape.COMPLETE && !meaning.isPerGroup()));
+        Read read = readAnswer(condition, decidesAlone ? Claims.BOTH : Claims.IF_TRUE);
         if (input.shape().isRows() && read.meaning().kind().isEstimate()) {
             nested.scaling().noteEstimatedPick(read.scalar());
         }

@@ -47,6 +47,8 @@ final class ScaleAggregates {
     /** The results that a probe would compare, and whether each is a total. */
     private final Map<Variable, Boolean> compared = new LinkedHashMap<>();
 
+    private final List<Aggregate> extremesOfTotals = new ArrayList<>();
+
     private boolean dependsOnGrouping;
     private boolean picksGroups;
     private boolean hasEstimatedKey;
@@ -94,7 +96,9 @@ final class ScaleAggregates {
                         ? addSampledKeys(results, ofRows)
                         : null;
         Variable support = isCountable ? addSupport(results) : null;
-        Relation relation = aggregates.over(doubted(ofRows.rows()), keys, aggregation.groupingSets(), results);
+        Relation rows =
+                Cuts.withBarsTested(withRivalsTested(doubted(ofRows.rows()), keys), aggregation.scalars(), reader);
+        Relation relation = aggregates.over(rows, keys, aggregation.groupingSets(), results);
         if (dependsOnGrouping && input.shape() == Shape.GROUPS) {
             scaling.note(Caveat.RARE_GROUPS);
         }
@@ -195,6 +199,9 @@ final class ScaleAggregates {
             dependsOnGrouping = true;
             picksGroups |= ofGroups.picks(written);
             weighsGroupsAlike |= ofGroups.weighsGroupsAlike(written);
+            if (!isOfRows && ofGroups.isExtremeOfTotals(written)) {
+                extremesOfTotals.add(aggregate);
+            }
             aggregate = (Aggregate) ThinGroups.doubtedForEachRow(aggregate, scaling);
             aggregate = isOfRows ? aggregate : ofGroups.withAbsenceDoubted(aggregate);
         }
@@ -306,6 +313,20 @@ final class ScaleAggregates {
         return input.meanings().values().stream().anyMatch(Meaning::isPerGroup)
                 ? ThinGroups.doubtedForEachRow(groups.relation(), scaling)
                 : groups.relation();
+    }
+
+    private Relation withRivalsTested(Relation groups, List<Binding> keys) {
+        Variable support = input.support();
+        if (support == null || scaling.rate().isWhole()) {
+            return groups;
+        }
+        Relation tested = groups;
+        for (Aggregate extreme : extremesOfTotals) {
+            Meaning total = reader.read(extreme.arguments().getFirst()).meaning();
+            tested = Rivals.tested(
+                    tested, extreme, keys.stream().map(Binding::value).toList(), support, total.oneRow(), scaling);
+        }
+        return tested;
     }
 
     /** Leading groups that are only broken down further are still a listing of them, which needs no probe. */

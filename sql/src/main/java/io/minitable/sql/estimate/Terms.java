@@ -80,8 +80,11 @@ final class Terms {
         }
     }
 
-    private static boolean passesColumns(Relation operator) {
-        return !(operator instanceof Aggregation || operator instanceof SetOperation || operator instanceof Recursion);
+    private boolean passesColumns(Relation operator) {
+        return !(rewriter.shared().supplies(operator)
+                || operator instanceof Aggregation
+                || operator instanceof SetOperation
+                || operator instanceof Recursion);
     }
 
     boolean isEstimate(Scalar scalar) {
@@ -122,6 +125,10 @@ final class Terms {
         }
         if (!(estimate instanceof Variable column)) {
             return Term.open(estimate);
+        }
+        Optional<Term> shared = rewriter.shared().termOf(column);
+        if (shared.isPresent()) {
+            return shared.get();
         }
         return terms.computeIfAbsent(column, _ -> switch (makers.get(column)) {
             case Relation maker when estimated.usesEstimates(maker) -> Term.open(column);

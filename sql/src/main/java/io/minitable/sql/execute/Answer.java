@@ -28,6 +28,9 @@ final class Answer implements QueryResult {
     /** Some sampled row always equals the sample's extreme. Only several show that many of the source's rows do. */
     private static final long FEW_AT_EXTREME = 5;
 
+    /** If so many groups have one sampled row each, the source's have one too, or far fewer than a row stands for. */
+    private static final int MANY_LONE_ROWS = 20;
+
     private final Execution execution;
     private final Rows rows;
     private final PreparedQuery query;
@@ -58,13 +61,18 @@ final class Answer implements QueryResult {
         while (ahead.size() < ROWS_AHEAD && bytes < BYTES_AHEAD) {
             var row = compute();
             if (row == null) {
-                return;
+                break;
             }
             ahead.add(row);
             bytes += Rows.bytesOf(row);
             if (!execution.rowsAhead().tryResize(bytes)) {
                 return;
             }
+        }
+        if (query.estimates().listsBareTotals()
+                && ahead.size() >= MANY_LONE_ROWS
+                && supports().filter(support -> support == 1).count() == ahead.size()) {
+            throw Refusal.LONE_ROWS.error();
         }
     }
 

@@ -327,12 +327,13 @@ public final class ClusterQueryRunner implements QueryRunner {
         PreparedQuery query = prepare(bound, context, false);
         Map<Table.Stored, Rate> rates = query.origins().rates();
         if (rates.isEmpty()) {
-            return Explanation.of(query, List.of(), new JoinedPlan(query.plan(0L)), cluster.catalog());
+            return Explanation.of(query, List.of(), List.of(), new JoinedPlan(query.plan(0L)), cluster.catalog());
         }
         WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();
         return Explanation.of(
                 query,
                 Surveyor.of(reading).reads(query).values(),
+                Surveyor.of(reading).valueReads(query).values(),
                 query.joinedPlan(0).orElseGet(() -> new JoinedPlan(query.plan(0L))),
                 reading.catalog());
     }

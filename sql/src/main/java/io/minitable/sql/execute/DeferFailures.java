@@ -1,5 +1,6 @@
 package io.minitable.sql.execute;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.PlanFunction;
@@ -9,12 +10,14 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Relation.With;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -40,26 +43,60 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
 
     /** The query with no subquery that is bound to fail. Throws the error of a read that it needs anyway. */
     Relation apply(Relation query) {
-        Relation deferred =
-                Trees.replaceAll(query, part -> part instanceof Subquery subquery ? deferred(subquery, query) : part);
+        Relation unshared = withoutFailingTables(query, query);
+        Relation deferred = Trees.replaceAll(
+                unshared, part -> part instanceof Subquery subquery ? deferred(subquery, unshared) : part);
         requireReads(deferred);
         return deferred;
     }
 
+    /** A common table that fails has no rows to share, so it is put back where it is used. */
+    private Relation withoutFailingTables(Relation rows, Relation query) {
+        if (!(rows instanceof With table)) {
+            return Trees.mapChildren(rows, child -> withoutFailingTables(child, query));
+        }
+        Relation definition = withoutFailingTables(table.definition(), query);
+        if (failureOf(definition, definition, query).isPresent()) {
+            return withoutFailingTables(
+                    Trees.rewrite(
+                            table.body(),
+                            operator -> operator instanceof Relation.Raw use
+                                            && use.sql().equals(table.name())
+                                    ? new Project(
+                                            definition,
+                                            Streams.zip(
+                                                            use.columns().stream(),
+                                                            definition.columns().stream(),
+                                                            Binding::new)
+                                                    .toList())
+                                    : operator),
+                    query);
+        }
+        var within = new DeferFailures(failedReads, part -> runner.accept(new With(table.name(), definition, part)));
+        return new With(table.name(), definition, within.withoutFailingTables(table.body(), table.body()));
+    }
+
     private Scalar deferred(Subquery subquery, Relation query) {
         Relation rows = subquery.relation();
+        return failureOf(rows, subquery.kind() == Scalar.SubqueryKind.ANY ? rows : alone(subquery), query)
+                .<Scalar>map(failure -> PlanFunction.FAILURE.call(
+                        subquery.type(), Constant.text(failure.state().code() + ": " + failure.getMessage())))
+                .orElse(subquery);
+    }
+
+    /** The error that these rows of the query are bound to have, as far as the trial, which computes them, can run alone. */
+    private Optional<MinitableException> failureOf(Relation rows, Relation trial, Relation query) {
         try {
             requireReads(rows);
             if (Trees.outerVariables(rows).isEmpty() && !ShareCommonTables.dependsOnWith(rows, query)) {
-                runner.accept(subquery.kind() == Scalar.SubqueryKind.ANY ? rows : alone(subquery));
+                runner.accept(trial);
             }
-            return subquery;
+            return Optional.empty();
         } catch (MinitableException failure) {
             if (!isOfValue(failure)) {
                 throw failure;
             }
-            return PlanFunction.FAILURE.call(
-                    subquery.type(), Constant.text(failure.state().code() + ": " + failure.getMessage()));
+            return Optional.of(failure);
         }
     }
 

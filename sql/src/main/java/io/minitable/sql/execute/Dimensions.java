@@ -1,8 +1,10 @@
 package io.minitable.sql.execute;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.estimate.Estimates;
+import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
@@ -37,7 +39,7 @@ interface Dimensions {
     default Choice choose(Relation query, Origins sampled, Function<Origins, Estimates> estimator) {
         Set<Scan> dimensions = in(query, sampled);
         Function<Set<Scan>, Choice> choice = whole -> {
-            Origins origins = sampled.withDimensions(whole);
+            Origins origins = sampled.withDimensions(withTwins(whole, query));
             return new Choice(origins, estimator.apply(origins));
         };
         if (dimensions.isEmpty() || sampled.largestRate().isWhole()) {
@@ -58,6 +60,23 @@ interface Dimensions {
         return looksUpValue || partly.get().estimates.mayRefuse()
                 ? unlessRefused(() -> choice.apply(dimensions)).orElse(partly.get())
                 : partly.get();
+    }
+
+    /** The uses of a common table can share their rows only if each reads whole what any of them does. */
+    private static Set<Scan> withTwins(Set<Scan> whole, Relation query) {
+        Set<Scan> all = new HashSet<>(whole);
+        List<CommonUse> uses = CommonUse.allIn(query);
+        for (CommonUse use : uses) {
+            uses.stream()
+                    .filter(other -> other.table() == use.table())
+                    .forEach(other -> Streams.forEachPair(
+                            Trees.scans(use.rows()).stream(), Trees.scans(other.rows()).stream(), (scan, twin) -> {
+                                if (all.contains(scan)) {
+                                    all.add(twin);
+                                }
+                            }));
+        }
+        return all;
     }
 
     /** The dimensions that share a sample with no table that must be sampled. */
@@ -98,13 +117,15 @@ interface Dimensions {
         return found;
     }
 
-    /** The scans below a join, or below an operator with a subquery. */
+    /** The scans below a join or a set operation, or below an operator with a subquery. */
     private static List<Scan> meetingAt(Relation operator) {
         List<Relation> subqueries = new ArrayList<>();
         Relation _ = Trees.mapSubqueries(operator, subquery -> {
             subqueries.add(subquery);
             return subquery;
         });
-        return operator instanceof Relation.Join || !subqueries.isEmpty() ? Trees.scans(operator) : List.of();
+        return operator instanceof Relation.Join || operator instanceof Relation.SetOperation || !subqueries.isEmpty()
+                ? Trees.scans(operator)
+                : List.of();
     }
 }

@@ -28,7 +28,12 @@ final class Explanation {
         this.catalog = catalog;
     }
 
-    static List<String> of(PreparedQuery query, Collection<Read.Partial> surveys, JoinedPlan plan, Catalog catalog) {
+    static List<String> of(
+            PreparedQuery query,
+            Collection<Read.Partial> surveys,
+            Collection<Read.Partial> valueSurveys,
+            JoinedPlan plan,
+            Catalog catalog) {
         var explanation = new Explanation(catalog);
         query.estimates().steps().forEach(step -> explanation.lines.add("Scaling: " + step));
         query.estimates()
@@ -41,6 +46,8 @@ final class Explanation {
                     + survey.table().name());
             explanation.work(survey);
         }
+        valueSurveys.forEach(survey -> explanation.lines.add("Survey of values in sample " + survey.rate() + " of "
+                + survey.table().name()));
         explanation.add(plan);
         return explanation.lines;
     }

@@ -74,14 +74,16 @@ record PreparedQuery(
                 Origins.choose(relation, settings, catalog),
                 origins -> Estimates.of(relation, query.variables(), rate, origins::isScaled, findings));
         Estimates estimates = choice.estimates();
-        Relation checked = new CheckFloatSums(query.variables(), isCareful).apply(estimates.relation());
+        boolean isEstimated = !estimates.steps().isEmpty();
+        Effort effort = isCareful
+                ? Effort.EVERYWHERE
+                : choice.origins().rates().isEmpty() ? Effort.AGGREGATES : Effort.FUNCTIONS;
+        Relation checked = new CheckFloatSums(
+                        query.variables(), isCareful, sum -> !isEstimated && (!isCareful || sum.distinct()))
+                .apply(estimates.relation());
         return new PreparedQuery(
                 estimates,
-                ExactDigits.of(
-                        checked,
-                        query.variables(),
-                        !estimates.steps().isEmpty(),
-                        isCareful || choice.origins().rates().isEmpty() ? Effort.AGGREGATES : Effort.FUNCTIONS),
+                ExactDigits.of(checked, query.variables(), isEstimated, effort),
                 query.variables(),
                 choice.origins(),
                 query.relation().columns(),

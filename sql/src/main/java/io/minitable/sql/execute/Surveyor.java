@@ -2,6 +2,8 @@ package io.minitable.sql.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -16,41 +18,50 @@ import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.SurveyRead;
+import io.minitable.sql.statistics.Frequencies;
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the surveys that a query's bounds ask for, at the query's own watermark, and adds to each what the source's tails
- * have beyond its ends.
+ * have beyond its ends. It also finds out whether the argument of a distinct count has few values.
  *
- * @param rates the sample of each table that is surveyed
+ * @param rates the sample of each table that is surveyed, given the most rows that it may have
  */
-record Surveyor(Function<Table.Stored, Rate> rates) {
+record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
     /** More rows would find only outliers that hardly any interval must reach, and make the first survey slow. */
     private static final long MOST_ROWS = 2_000_000;
 
+    /** A distinct count has no limit from its table if that has more values than this. */
+    private static final int FEW_VALUES = 500;
+
+    private static final long ROWS_FOR_VALUES = 50_000;
+
     static Surveyor of(WatermarkReading reading) {
-        return new Surveyor(table -> rateIn(reading, table));
+        return new Surveyor((table, mostRows) -> rateIn(reading, table, mostRows));
     }
 
     /** The largest ready sample, or a tenth, a hundredth or less of it if it is too large. */
-    private static Rate rateIn(WatermarkReading reading, Table.Stored table) {
+    private static Rate rateIn(WatermarkReading reading, Table.Stored table, long mostRows) {
         Rate rate = reading.catalog().table(table.id()).orElseThrow().sampleRates().stream()
                 .filter(declared -> reading.isReady(table.id(), declared))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
-        while (reading.approximateRows(table.id(), rate) > MOST_ROWS) {
+        while (reading.approximateRows(table.id(), rate) > mostRows) {
             rate = new Rate(rate.percent().movePointLeft(1));
         }
         return rate;
@@ -61,7 +72,7 @@ record Surveyor(Function<Table.Stored, Rate> rates) {
         for (Survey survey : query.estimates().inquiry().surveys()) {
             if (survey.scan().table() instanceof Table.Stored table
                     && query.origins().of(survey.scan()) instanceof Origin.Sample) {
-                reads.put(survey, SurveyRead.of(survey, rates.apply(table), query.variables()));
+                reads.put(survey, SurveyRead.of(survey, rates.apply(table, MOST_ROWS), query.variables()));
             }
         }
         return reads;
@@ -77,7 +88,7 @@ record Surveyor(Function<Table.Stored, Rate> rates) {
             Map<StoredColumn, ColumnTail> tails,
             Function<Read.Partial, Feed> fetcher,
             Function<Plan, List<@Nullable Object[]>> local) {
-        var findings = new Findings(tails, new HashMap<>());
+        var findings = new Findings(tails, new HashMap<>(), new HashMap<>());
         reads(query).forEach((survey, read) -> {
             try {
                 if (tails.keySet().containsAll(survey.tails())) {
@@ -92,13 +103,57 @@ record Surveyor(Function<Table.Stored, Rate> rates) {
                                             .orElse(sampled));
                 }
             } catch (MinitableException failure) {
-                // The expression may fail on rows that the query leaves out, and a new sample lacks old watermarks.
-                if (!failure.state().isDataException() && !failure.is(SqlState.TOO_STALE)) {
-                    throw failure;
-                }
+                throwUnlessOfSurvey(failure);
             }
         });
-        return tails.isEmpty() ? query : query.withFindings().apply(findings);
+        valueReads(query).forEach((survey, read) -> {
+            try {
+                fewValuesIn(fetcher.apply(read), requireNonNull(read.rate()))
+                        .ifPresent(values -> findings.fewValues().put(survey, values));
+            } catch (MinitableException failure) {
+                throwUnlessOfSurvey(failure);
+            }
+        });
+        return tails.isEmpty() && findings.fewValues().isEmpty()
+                ? query
+                : query.withFindings().apply(findings);
+    }
+
+    /** The expression may fail on rows that the query leaves out, and a new sample lacks old watermarks. */
+    private static void throwUnlessOfSurvey(MinitableException failure) {
+        if (!failure.state().isDataException() && !failure.is(SqlState.TOO_STALE)) {
+            throw failure;
+        }
+    }
+
+    Map<Survey, Read.Partial> valueReads(PreparedQuery query) {
+        Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
+        for (Survey survey : query.estimates().inquiry().valueSurveys()) {
+            var table = (Table.Stored) survey.scan().table();
+            // A larger sample than the query's own may be out of reach.
+            Rate rate = Collections.min(List.of(
+                    rates.apply(table, ROWS_FOR_VALUES),
+                    ((Origin.Sample) query.origins().of(survey.scan())).rate()));
+            reads.put(survey, SurveyRead.ofValues(survey, FEW_VALUES + 1, rate, query.variables()));
+        }
+        return reads;
+    }
+
+    /** If over a quarter of the values were seen only once, the table may have many more. */
+    private static OptionalLong fewValuesIn(Feed feed, Rate rate) {
+        Map<Object, Long> rows = new HashMap<>();
+        try (feed) {
+            for (Feed.Chunk chunk = feed.next(); chunk != null && rows.size() <= FEW_VALUES; chunk = feed.next()) {
+                chunk.rows()
+                        .forEach(row -> rows.merge(
+                                requireNonNull(row[0]), ((Number) requireNonNull(row[1])).longValue(), Long::sum));
+            }
+        }
+        Multiset<Long> times = HashMultiset.create(rows.values());
+        var seen = new Frequencies(rows.size(), times.count(1L), times.count(2L), times.count(3L));
+        return rows.isEmpty() || rows.size() > FEW_VALUES || 4 * seen.once() > seen.distinct()
+                ? OptionalLong.empty()
+                : OptionalLong.of(Math.round(seen.estimate(rate.fraction().doubleValue())));
     }
 
     private static Plan plan(Relation rows, PreparedQuery query) {

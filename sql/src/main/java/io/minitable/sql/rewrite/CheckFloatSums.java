@@ -19,18 +19,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Fails a sum or an average of doubles that overflows, where the engine would give infinity. Telling that from an
  * infinity or a NaN among the values takes a test on every row. So a query first runs without the test, and fails on any
- * total that is not finite, and only then is it run again with it.
+ * total that is not finite, and only then is it run again with it. A sum of quotients, which are doubles too, fails in the same way if large terms have cancelled.
  *
  * <pre>
  * Aggregation[s = sum(x)](rows)  →  Project[s = finite(t)](Aggregation[t = sum(x)](rows))
  * </pre>
+ *
+ * @param isLeftToDoubles whether a sum of quotients should be exact, and is not worked out exactly in this run
  */
-public record CheckFloatSums(Variables variables, boolean testsEachRow) {
+public record CheckFloatSums(Variables variables, boolean testsEachRow, Predicate<Aggregate> isLeftToDoubles) {
     public Relation apply(Relation query) {
         return Trees.rewrite(query, operator -> switch (operator) {
             case Aggregation groups ->
@@ -46,7 +49,7 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow) {
 
     /** The final query, made to compute all its rows before it gives one, since it can be run again only until then. */
     public static Relation beforeFirstRow(Relation query) {
-        if (!Trees.containsScalar(query, Numbers::isFiniteTest) || isSorted(query)) {
+        if (!Trees.containsScalar(query, Numbers::isTestOfTotal) || isSorted(query)) {
             return query;
         }
         // The engine streams a table that is read only once.
@@ -77,13 +80,20 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow) {
         List<Binding> computed = new ArrayList<>();
         Map<Variable, Scalar> checks = new HashMap<>();
         for (Binding fold : folds) {
-            if (!isFloatSum(functionOf(fold.value()))) {
+            Aggregate function = functionOf(fold.value());
+            boolean mayCancel = isSumOfQuotients(function) && isLeftToDoubles.test(function);
+            if (!mayCancel && !isFloatSum(function)) {
                 computed.add(fold);
                 continue;
             }
             computed.add(variables.bind("total", fold.value()));
             Variable total = computed.getLast().variable();
-            if (testsEachRow) {
+            if (mayCancel) {
+                computed.add(variables.bind("size", sizeOf(fold.value())));
+                checks.put(
+                        fold.variable(),
+                        Numbers.unlessCancelled(total, computed.getLast().variable()));
+            } else if (testsEachRow) {
                 computed.add(variables.bind("infinities", infinitiesAmong(fold.value())));
                 checks.put(
                         fold.variable(),
@@ -113,6 +123,19 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow) {
                 && !isPower(aggregate.arguments().getFirst());
     }
 
+    private static boolean isSumOfQuotients(Aggregate aggregate) {
+        return (aggregate.name().equals("sum") || aggregate.name().equals("avg"))
+                && aggregate.arguments().getFirst().type().isFloatingNumeric()
+                && !Scalars.isVolatile(aggregate);
+    }
+
+    /** The same sum or average, if none of its terms cancelled. */
+    private static Scalar sizeOf(Scalar fold) {
+        Aggregate sum = functionOf(fold);
+        Scalar term = sum.arguments().getFirst();
+        return inPlaceOf(fold, sum.map(operand -> operand.equals(term) ? Scalars.call("abs", term) : operand));
+    }
+
     private static boolean isPower(Scalar term) {
         return term instanceof Scalar.Raw || PlanFunction.POWER.is(term) || PlanFunction.SIZE_POWER.is(term);
     }
@@ -123,8 +146,12 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow) {
         Aggregate count =
                 Aggregates.countRows(Scalars.and(Stream.concat(Stream.ofNullable(sum.filter()), Stream.of(isInfinite))
                         .toList()));
+        return inPlaceOf(fold, count);
+    }
+
+    private static Scalar inPlaceOf(Scalar fold, Aggregate function) {
         return fold instanceof Window window
-                ? new Window(count, window.partition(), window.order(), window.frame())
-                : count;
+                ? new Window(function, window.partition(), window.order(), window.frame())
+                : function;
     }
 }

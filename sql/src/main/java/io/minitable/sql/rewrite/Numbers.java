@@ -24,6 +24,9 @@ public final class Numbers {
     private static final String FINITE =
             "CASE WHEN NOT isfinite({0}) THEN error('22003: " + OVERFLOW + "') ELSE {0} END";
 
+    /** A double may lose three digits. Below 10⁷, its error is within what roundings allow for. */
+    private static final String UNCANCELLED = "CASE WHEN {1} >= 1e7 AND {1} / 1e3 > abs({0}) THEN {2} ELSE {0} END";
+
     private Numbers() {}
 
     public static Scalar real(double value) {
@@ -90,8 +93,21 @@ public final class Numbers {
         return new Scalar.Raw(FINITE, List.of(total), total.type());
     }
 
-    static boolean isFiniteTest(Scalar scalar) {
-        return scalar instanceof Scalar.Raw raw && raw.template().equals(FINITE);
+    /** The total, which has too few right digits if it is far smaller than the size of its terms. */
+    static Scalar unlessCancelled(Scalar total, Scalar size) {
+        return new Scalar.Raw(
+                UNCANCELLED,
+                List.of(total, size, PlanFunction.CERTAIN_BELOW.call(size.type(), size, real(0))),
+                total.type());
+    }
+
+    public static boolean isTestOfCancelling(Scalar scalar) {
+        return scalar instanceof Scalar.Raw raw && raw.template().equals(UNCANCELLED);
+    }
+
+    static boolean isTestOfTotal(Scalar scalar) {
+        return isTestOfCancelling(scalar)
+                || (scalar instanceof Scalar.Raw raw && raw.template().equals(FINITE));
     }
 
     /** As {@link #finite}, unless there are infinities among the values. */
@@ -103,8 +119,9 @@ public final class Numbers {
     /** The total without the wrappers above, none of which changes the order of two totals. */
     public static Scalar unscaled(Scalar total) {
         return total instanceof Scalar.Raw raw
-                        && raw.arguments().size() == 1
-                        && Stream.of(CAST, TIMES, OR_ZERO, FINITE).anyMatch(raw.template()::startsWith)
+                        && (isTestOfTotal(raw)
+                                || (raw.arguments().size() == 1
+                                        && Stream.of(CAST, TIMES, OR_ZERO).anyMatch(raw.template()::startsWith)))
                 ? unscaled(raw.arguments().getFirst())
                 : total;
     }

@@ -60,6 +60,7 @@ class GeneratedPanelsTest {
 
     private static final List<String> BESIDE_A_DIMENSION = List.of(
             "SELECT hid, q FROM (#) t, (SELECT sum(quota) q FROM hosts) d",
+            "SELECT hid FROM (#) t UNION ALL SELECT sum(quota) FROM hosts",
             "SELECT hid, q FROM (#) t JOIN (SELECT hid % 2 k, count(*) q FROM hosts GROUP BY 1) d ON k = hid % 2",
             "SELECT q FROM visits JOIN notes USING (id), (SELECT sum(quota) q FROM hosts) d GROUP BY 1",
             "SELECT hid, q FROM (#) t, (SELECT count(*) q FROM hosts a JOIN hosts b USING (hid)) d");
@@ -281,6 +282,9 @@ class GeneratedPanelsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT 'errors' FROM visits WHERE failed HAVING count(*) > 0",
+                "SELECT 'errors' FROM visits HAVING max(200 + 300 * failed::int) >= 500",
+                "SELECT k FROM generate_series(0, 1) k WHERE (SELECT sum(failed::int) FROM visits) > 0",
                 "SELECT coalesce(nullif(sum(failed::int), 0)::text, 'no errors') FROM visits",
                 "SELECT coalesce(to_char(max(id) FILTER (WHERE failed), '99'), 'never') FROM visits",
                 "SELECT k FROM generate_series(0, 1) k WHERE k NOT IN (SELECT hid % 2 FROM visits WHERE failed GROUP BY 1 ORDER BY count(*) DESC LIMIT 3)",
@@ -305,6 +309,8 @@ class GeneratedPanelsTest {
                 "SELECT CASE WHEN sum(failed::int) > 0 THEN 0 * avg(qty) FILTER (WHERE failed) ELSE 0 END FROM visits",
                 "SELECT count(*) FILTER (WHERE qty = 1) < count(*), min(qty) < max(qty), coalesce(max(qty)::text, 'never') FROM visits",
                 "SELECT count(*) FILTER (WHERE id < 0) > count(*) FILTER (WHERE hid < 0), coalesce(max(id) FILTER (WHERE id < 0)::text, 'n/a') FROM visits",
+                "SELECT 'some' FROM visits WHERE qty = 1 HAVING count(*) > 0",
+                "SELECT 'many' FROM visits WHERE failed HAVING count(*) > 1000",
                 "SELECT CASE WHEN count(*) = 0 THEN 'n/a' ELSE count(*) / count(*) || ' in 1' END FROM visits",
                 "SELECT (count(*) FILTER (WHERE qty = 1) = 0)::int, coalesce(avg(qty) > 0, false) FROM visits",
                 "SELECT hid % 2, CASE WHEN lag(count(*)) OVER (ORDER BY hid % 2) IS NULL THEN 'first' END FROM visits GROUP BY 1",

@@ -129,7 +129,7 @@ final class LocalTables implements AutoCloseable {
     /** With the tails and surveys that its bounds ask for. */
     PreparedQuery surveyed(String sql, @Nullable String rate, int parts) {
         PreparedQuery query = prepare(sql, rate);
-        return new Surveyor(_ -> surveyRate)
+        return new Surveyor((_, _) -> surveyRate)
                 .inform(query, tails(query), read -> partial(read, parts), this::runLocally);
     }
 
@@ -283,6 +283,7 @@ final class LocalTables implements AutoCloseable {
                 execution.useEngine();
             }
             var answer = new Answer(execution, PreparedQuery.withAge(finalQuery, null), query, cancellation);
+            answer.computeAhead();
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (var row = answer.next(); row != null; row = answer.next()) {
                 rows.add(Arrays.asList(row));

@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.Column;
@@ -12,6 +13,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +21,14 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Estimates that should be near the source's answer or refused, and are neither. Each table's sample is like that of another. */
+/** Estimates that are near the source's answer or refused, since each table's sample is like that of another. */
 class MisleadingEstimatesTest {
     private static final int ROWS = 40_000;
+    private static final String RARE_AND_FREQUENT =
+            "SELECT count(DISTINCT CASE WHEN copy % 10 = 0 THEN copy ELSE -(copy % 999) END) FROM numbers";
 
     @AutoClose
     private static LocalTables tables;
@@ -41,27 +47,93 @@ class MisleadingEstimatesTest {
                 IntStream.range(0, ROWS).mapToObj(id -> Arrays.asList(id, id)));
     }
 
-    @Test
-    @KnownBug(value = "noise lifts the largest of nearly equal groups", failsWith = "largest group")
-    void theLargestOfEqualGroups() {
-        assertNearOrRefused(
-                "largest group", "SELECT max(n) FROM (SELECT count(*) n FROM numbers GROUP BY copy % 38) t", "10%", 20);
+    @ParameterizedTest
+    @ValueSource(ints = {22, 30, 38, 45, 60})
+    void theLargestAndSmallestOfEqualGroups(int groups) {
+        for (String extreme : List.of("max", "min")) {
+            String sql = "SELECT %s(n) FROM (SELECT count(*) n FROM numbers GROUP BY copy %% %d) t"
+                    .formatted(extreme, groups);
+            assertNearOrRefused("largest group", sql, "10%", 15);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 16, 20})
+    void theNumberOfEqualGroupsOverABar(int groups) {
+        String totals = "FROM (SELECT count(*) n FROM numbers GROUP BY copy %% %d) t".formatted(groups);
+        String bar = "WHERE n >= " + (ROWS / groups - 5);
+        assertNearOrRefused("groups over a bar", "SELECT count(*) %s %s".formatted(totals, bar), "10%", 20);
+        assertNearOrRefused("groups over a bar", "SELECT count(*) FILTER (%s) %s".formatted(bar, totals), "10%", 20);
     }
 
     @Test
-    @KnownBug(value = "a distinct count is extrapolated from too few repeats", failsWith = "distinct count")
+    @KnownBug(value = "noise lifts the first few of nearly equal groups", failsWith = "first groups")
+    void theSumOfTheFirstOfEqualGroups() {
+        assertNearOrRefused(
+                "first groups",
+                "SELECT sum(n) FROM (SELECT count(*) n FROM numbers GROUP BY copy % 22 ORDER BY 1 DESC LIMIT 2) t",
+                "10%",
+                10);
+    }
+
+    @Test
     void aDistinctCountOfRareAndFrequentValues() {
-        assertNearOrRefused(
-                "distinct count",
-                "SELECT count(DISTINCT CASE WHEN copy % 10 = 0 THEN copy ELSE -(copy % 999) END) FROM numbers",
-                "1%",
-                50);
+        assertNearOrRefused("distinct count", RARE_AND_FREQUENT, "1%", 50);
     }
 
     @Test
-    @KnownBug(value = "a sample cannot know that a column outside the key is unique", failsWith = "group of one row")
+    @KnownBug(value = "a group's distinct count is extrapolated from too few repeats", failsWith = "distinct count")
+    void aGroupsDistinctCountOfRareAndFrequentValues() {
+        assertNearOrRefused("distinct count", RARE_AND_FREQUENT + " GROUP BY copy < 0", "1%", 50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy % 6", "copy % 2 = 0", "'v' || copy % 3"})
+    void aThinGroupHasNoMoreValuesThanItsTable(String value) {
+        String sql = "SELECT count(DISTINCT %s) FROM numbers GROUP BY copy / 300 ORDER BY 1 DESC".formatted(value);
+        assertThat(first(sql, "1%")).isEqualTo(first(sql, null));
+    }
+
+    @Test
     void aGroupByAUniqueColumn() {
         assertNearOrRefused("group of one row", "SELECT count(*), copy FROM numbers GROUP BY copy", "1%", 0);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a few groups do not show that a column outside the key is unique",
+            failsWith = "group of one row")
+    void aFewGroupsOfAUniqueColumn() {
+        assertNearOrRefused(
+                "group of one row", "SELECT count(*), copy FROM numbers GROUP BY copy ORDER BY copy LIMIT 5", "1%", 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(DISTINCT copy) FROM numbers",
+                "SELECT count(DISTINCT copy % 300) FROM numbers",
+                "SELECT max(n) FROM (SELECT count(*) n FROM numbers GROUP BY copy % 4) t",
+                "SELECT max(n) FROM (SELECT count(*) n FROM numbers GROUP BY least(copy % 10, 3)) t"
+            })
+    void whatTheSampleCanTellIsAnswered(String sql) {
+        assertThat(first(sql, "5%")).isCloseTo(first(sql, null), withinPercentage(15));
+    }
+
+    @Test
+    void whoAsksForBoundsIsAnswered() {
+        for (String sql : List.of(RARE_AND_FREQUENT, "SELECT count(*) FROM numbers GROUP BY copy")) {
+            String both = sql.replaceFirst("SELECT (.*) FROM", "SELECT minitable_high($1), $1 FROM");
+            assertThat(first(both, "1%")).isGreaterThanOrEqualTo(first(sql, null));
+        }
+    }
+
+    @Test
+    void distinctQuotientsThatCancelAreAnError() {
+        assertThatThrownBy(() -> first(
+                        "SELECT round(sum(DISTINCT (id + 1e18) / 2.0 * (1 - id % 2 * 2)), 2) FROM numbers WHERE id < 20",
+                        null))
+                .hasMessageContaining("only 15 digits");
     }
 
     private static void assertNearOrRefused(String what, String sql, String rate, double percent) {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
-import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,11 +23,12 @@ class SampledCommonTableTest {
     @BeforeAll
     static void load(@TempDir Path directory) {
         tables = new LocalTables(directory);
-        tables.create(
-                "numbers",
-                TableSchema.of(List.of(Column.of("id", ColumnType.INTEGER)), "id"),
-                true,
-                IntStream.range(0, 10_000).mapToObj(id -> Arrays.asList(id)));
+        Map.of("numbers", 10_000, "digits", 10)
+                .forEach((name, rows) -> tables.create(
+                        name,
+                        TableSchema.of(List.of(Column.of("id", ColumnType.INTEGER)), "id"),
+                        true,
+                        IntStream.range(0, rows).mapToObj(id -> Arrays.asList(id))));
     }
 
     @Test
@@ -36,9 +37,31 @@ class SampledCommonTableTest {
     }
 
     @Test
-    @KnownBug(value = "two uses that both ask for bounds are computed apart", failsWith = "the uses agree")
     void usesWithBoundsAgree() {
         assertUsesAgree("minitable_low(a.n), minitable_high(b.n)");
+    }
+
+    @Test
+    void usesWithBoundsHaveThoseOfOneUse() {
+        String sql =
+                "WITH t AS (SELECT id %% 2 k, count(*) n, sum(id::float8) s FROM numbers GROUP BY 1) SELECT %s FROM t a JOIN t b USING (k) ORDER BY k";
+        assertThat(tables.run(
+                        sql.formatted(
+                                "minitable_low(a.n), minitable_high(b.n), (SELECT minitable_high(s) FROM t WHERE k = a.k)"),
+                        "10%",
+                        2))
+                .isEqualTo(tables.run(
+                        sql.formatted("minitable_low(a.n), minitable_high(a.n), minitable_high(a.s)"), "10%", 2));
+    }
+
+    @Test
+    void aDimensionIsWholeInEveryUse() {
+        tables.allowDimensions("digits");
+        String sql = "WITH t AS (SELECT id, random() r FROM digits) SELECT id, r FROM t WHERE id = 1"
+                + " UNION ALL SELECT t.id, r FROM numbers JOIN t ON t.id = numbers.id % 2 WHERE t.id = 1 GROUP BY 1, 2";
+        assertThat(tables.run(sql, "10%", 1))
+                .hasSize(2)
+                .satisfies(rows -> assertThat(rows.getFirst()).isEqualTo(rows.getLast()));
     }
 
     private static void assertUsesAgree(String columns) {

@@ -196,7 +196,7 @@ class SurveyorTest {
 
     @Test
     void aWatermarkThatOnlyTheSurveyLacksOpensTheSideButACancelFails() {
-        var surveyor = new Surveyor(_ -> Rate.WHOLE);
+        var surveyor = new Surveyor((_, _) -> Rate.WHOLE);
         PreparedQuery query = tables.prepare(BOUND, RATE);
         PreparedQuery informed = surveyor.inform(
                 query,

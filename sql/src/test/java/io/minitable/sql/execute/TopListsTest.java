@@ -32,6 +32,7 @@ class TopListsTest extends OnCrawlTables {
                 "SELECT host FROM docs GROUP BY 1 HAVING avg(score) > 55",
                 "SELECT host FROM docs GROUP BY 1 HAVING max(score) < 20 OR avg(cost) > 90",
                 "SELECT host FROM docs GROUP BY 1 HAVING bool_and(ok)",
+                "SELECT host FROM docs GROUP BY 1 ORDER BY count(DISTINCT cost::int % 12) DESC, 1 DESC LIMIT 10",
                 "SELECT DISTINCT ON (lang) lang, host FROM docs GROUP BY 1, 2 ORDER BY lang, avg(score) DESC");
     }
 

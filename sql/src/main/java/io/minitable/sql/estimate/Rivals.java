@@ -1,0 +1,124 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.type.SqlType;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Doubts the largest or the smallest of groups' totals. Noise spreads the totals, so among near equals the luckiest wins, and by more
+ * than any does on the source. The spread of the rivals, less their noise, tells by how much. In the same way it is luck that
+ * lifts some of them over a bar.
+ */
+final class Rivals {
+    /** How many of the winner's standard errors behind it a group is still a rival. */
+    private static final double REACH = 5;
+
+    private static final double MOST_LUCK = 0.1;
+
+    /** So many groups within a standard error of a bar are too many, if they are this share of those above it. */
+    private static final int CROWD = 4;
+
+    private static final double MOST_CLOSE = 0.75;
+
+    private Rivals() {}
+
+    /** So many groups have one total, which is negated if the smallest wins. */
+    private record Tie(double groups, double total, double variance, double partition) {}
+
+    /**
+     * The groups, with a test that the winner in each partition owes little to luck.
+     *
+     * @param oneRow what a sampled row adds, if the total is a count
+     */
+    static Relation tested(
+            Relation groups,
+            Aggregate extreme,
+            List<Scalar> partition,
+            Scalar support,
+            Meaning.@Nullable OneRow oneRow,
+            Scaling scaling) {
+        Scalar total = extreme.arguments().getFirst();
+        Scalar signed = AddedAggregates.real(extreme.name().equals("max") ? "{0}" : "-{0}", total);
+        Scalar variance = varianceOf(total, support, oneRow, scaling);
+        return Probe.of(
+                        Probe.Test.WINNER_STANDS_OUT,
+                        groups,
+                        Trees.append(partition, total),
+                        List.of(Scalars.integer(1)),
+                        List.of(signed, variance, Probe.bucketOf(partition)))
+                .attached();
+    }
+
+    /** A sum varies at least as much as if its rows were all alike. */
+    private static Scalar varianceOf(Scalar total, Scalar support, Meaning.@Nullable OneRow oneRow, Scaling scaling) {
+        Scalar ofRow =
+                oneRow == null ? AddedAggregates.real("{0} / {1}", total, support) : Numbers.real(oneRow.onSample());
+        return AddedAggregates.real("abs({0} * {1}) * (1 - {2})", total, ofRow, scaling.fraction());
+    }
+
+    /** The groups, with a test for an aggregate of those that a bar picks: that they do not crowd within their noise of it. */
+    static Relation testedAtBar(Relation groups, Read total, Scalar bar, Scalar support, Scaling scaling) {
+        Scalar gap = AddedAggregates.real("{0} - {1}", total.scalar(), bar);
+        Scalar variance = varianceOf(total.scalar(), support, total.meaning().oneRow(), scaling);
+        List<Scalar> counts = Stream.of("{0} * {0} < {1}", "{0} >= 0")
+                .<Scalar>map(test ->
+                        new Scalar.Raw("CAST(" + test + " AS INTEGER)", List.of(gap, variance), SqlType.INTEGER))
+                .toList();
+        return Probe.of(Probe.Test.CLEAR_OF_BAR_IF_TESTED, groups, List.of(), counts, List.of())
+                .attached();
+    }
+
+    /** Judges what {@link #testedAtBar} asks. */
+    static boolean crowdAtBar(Summary summary) {
+        double close = summary.total(0);
+        return close >= CROWD && close > MOST_CLOSE * summary.total(1) && summary.total(1) > 0;
+    }
+
+    /** Judges what {@link #tested} asks. */
+    static boolean areClose(Summary summary) {
+        Map<Double, List<Tie>> partitions = summary.byBucket().values().stream()
+                .map(row -> new Tie(row.get(0), row.get(1), row.get(2), row.get(3)))
+                .filter(tie -> tie.variance > 0)
+                .collect(Collectors.groupingBy(Tie::partition));
+        double luck = 0;
+        double fair = 0;
+        for (List<Tie> ties : partitions.values()) {
+            Tie winner = Collections.max(ties, Comparator.comparingDouble(Tie::total));
+            double own = luckOf(winner, ties);
+            luck += own;
+            fair += Math.abs(winner.total - own);
+        }
+        return luck > MOST_LUCK * fair;
+    }
+
+    private static double luckOf(Tie winner, List<Tie> all) {
+        List<Tie> rivals = all.stream()
+                .filter(tie -> winner.total - tie.total <= REACH * Math.sqrt(Math.max(winner.variance, tie.variance)))
+                .toList();
+        double groups = sum(rivals, _ -> 1);
+        double mean = sum(rivals, Tie::total) / groups;
+        double squares = sum(rivals, tie -> Math.pow(tie.total - mean, 2));
+        // Noise spreads a few groups more or less by chance, so half a standard error of that is allowed for.
+        double noise = sum(rivals, Tie::variance) / groups * (groups - 1 + Math.sqrt((groups - 1) / 2));
+        return squares == 0 ? 0 : (winner.total - mean) * (1 - Math.sqrt(Math.max(0, 1 - noise / squares)));
+    }
+
+    private static double sum(List<Tie> ties, ToDoubleFunction<Tie> value) {
+        return ties.stream()
+                .mapToDouble(tie -> tie.groups * value.applyAsDouble(tie))
+                .sum();
+    }
+}
