@@ -44,7 +44,7 @@ controllers commit one command a second for each tablet server that has had writ
 - **A hundred tablets fork within seconds.** The first empties the store. The rest are only reported, or each would set another nearly empty
   store aside.
 - **"Keep the newest copies" is the wrong bound** for lost histories. While two histories compete, it pushes out the one copy that
-  matters. The first two of a shard stay.
+  matters. So does any other bound by number: all now stay.
 - **A tablet that never started is replaced in ordinary faults**, with a new history. The controllers therefore begin to witness keys at their
   first write, and a replica sets old bands aside only if one had been ready.
 

@@ -25,9 +25,8 @@ import java.util.stream.Stream;
 public final class ShardFolders implements ShardFiles {
     private static final Pattern SHARD = Pattern.compile("^(-?\\d+)(?:\\.history|\\.draft)?$");
     private static final Pattern COPY = Pattern.compile("^(\\d+)-(\\w+)-shard-(-?\\d+)$");
-    private static final String LOST = "lost";
-    private static final int LOST_COPIES_PER_SHARD = 3;
-    private static final int OTHER_COPIES = 2;
+    private static final String DAMAGED = "damaged";
+    private static final int DAMAGED_COPIES = 2;
 
     private final Path shards;
     private final Path aside;
@@ -131,8 +130,8 @@ public final class ShardFolders implements ShardFiles {
         Copy copy = new Copy(
                 copies.isEmpty() ? 1 : copies.getLast().number + 1,
                 switch (defect) {
-                    case LOST_HISTORY -> LOST;
-                    case DAMAGED -> "damaged";
+                    case LOST_HISTORY -> "lost";
+                    case DAMAGED -> DAMAGED;
                     default -> "unverified";
                 },
                 shardId);
@@ -150,21 +149,14 @@ public final class ShardFolders implements ShardFiles {
         }
     }
 
-    /**
-     * The source has the rows of a damaged store, so only the latest are kept. A lost history is nowhere else, and a
-     * shard's first ones are kept: while two histories compete, the later copies hold only a few moments.
-     */
+    /** The source has the rows of a damaged store, so only the latest are kept. Any other may be the last copy of some. */
     private static List<Copy> displaced(List<Copy> copies, Copy added) {
-        if (added.kind.equals(LOST)) {
-            return copies.stream()
-                    .filter(copy -> copy.kind.equals(LOST) && copy.shardId == added.shardId)
-                    .skip(LOST_COPIES_PER_SHARD - 1)
-                    .toList();
-        }
-        return copies.reversed().stream()
-                .filter(copy -> !copy.kind.equals(LOST))
-                .skip(OTHER_COPIES - 1)
-                .toList();
+        return added.kind.equals(DAMAGED)
+                ? copies.reversed().stream()
+                        .filter(copy -> copy.kind.equals(DAMAGED))
+                        .skip(DAMAGED_COPIES - 1)
+                        .toList()
+                : List.of();
     }
 
     @Override

@@ -28,7 +28,7 @@ public interface ShardFiles {
 
     /**
      * Durably moves a closed store to where an operator finds it, and leaves its record. Does nothing if there is no
-     * store. It may delete other stores that were set aside, to bound their space.
+     * store. A damaged one may take the place of an earlier damaged one.
      *
      * @param note one line for the operator
      */

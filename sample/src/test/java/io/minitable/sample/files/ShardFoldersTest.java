@@ -42,11 +42,11 @@ class ShardFoldersTest {
     }
 
     @Test
-    void theCopiesAreBoundedAndDamagedOnesNeverDisplaceALostHistory() throws IOException {
+    void onlyDamagedCopiesAreBoundedSinceAnyOtherMayBeTheLast() throws IOException {
         for (int i = 0; i < 5; i++) {
             setAside(7, Defect.LOST_HISTORY);
         }
-        setAside(8, Defect.LOST_HISTORY);
+        setAside(8, Defect.UNVERIFIABLE);
         for (int shard = 7; shard < 10; shard++) {
             setAside(shard, Defect.DAMAGED);
         }
@@ -55,11 +55,13 @@ class ShardFoldersTest {
                 .containsExactlyInAnyOrder(
                         "1-lost-shard-7",
                         "2-lost-shard-7",
+                        "3-lost-shard-7",
+                        "4-lost-shard-7",
                         "5-lost-shard-7",
-                        "6-lost-shard-8",
+                        "6-unverified-shard-8",
                         "8-damaged-shard-8",
                         "9-damaged-shard-9");
-        assertThat(root.resolve("aside").toFile().list()).hasSize(12);
+        assertThat(root.resolve("aside").toFile().list()).hasSize(16);
     }
 
     @Test
