@@ -16,6 +16,6 @@
 
 **Cost.** The flush holds the server's loop (not measured). Several damaged stores can add up on one disk. One new call between nodes.
 
-**Left.** A tablet that is damaged in all its copies, and was written between the failures, is not mended: its rows must be salvaged and loaded. So it is if a store cannot be opened at all, or its log was trimmed meanwhile because it was full.
+**Left.** A tablet that is damaged in all its copies, and was written between the failures, is not mended: its rows must be [salvaged](salvage-lacked-recent-writes.md) and loaded. So it is if a store cannot be opened at all, or its log was trimmed meanwhile, which takes more than `replication.max_log_bytes` of later entries.
 
 **Test.** `DamagedStoresTest`, which has the open case as a known bug.

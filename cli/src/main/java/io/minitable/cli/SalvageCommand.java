@@ -6,6 +6,7 @@ import io.minitable.control.agent.NodeMemory;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AbandonedRowsHeader;
@@ -18,8 +19,10 @@ import io.minitable.sample.store.ColumnShard;
 import io.minitable.sample.store.ColumnStorage;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
-import io.minitable.tablet.state.ReadableRows;
-import io.minitable.tablet.storage.StoreSnapshot;
+import io.minitable.tablet.state.ReplayedTablets;
+import io.minitable.tablet.state.ReplayedTablets.End;
+import io.minitable.tablet.state.ReplayedTablets.Log;
+import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.rocks.DamagedStores;
 import java.io.BufferedInputStream;
 import java.io.BufferedWriter;
@@ -30,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPInputStream;
@@ -57,11 +61,14 @@ final class SalvageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "A file or folder that minitable.kept_data lists.")
     private Path file = Path.of("");
 
-    @Option(names = "--all", description = "Also the rows that the force kept.")
+    @Option(names = "--all", description = "Also the rows that the force kept, or that damage has left in doubt.")
     private boolean all;
 
     @Option(names = "--table", paramLabel = "NAME", description = "The table to print, of a damaged tablet store.")
     private @Nullable String table;
+
+    @Option(names = "--tablet", paramLabel = "ID", description = "Only this tablet of that table.")
+    private @Nullable Long tablet;
 
     @Override
     public Integer call() throws IOException {
@@ -83,16 +90,49 @@ final class SalvageCommand implements Callable<Integer> {
         }
         Catalog.Table found = catalogAt("../..").requireTable(table);
         TableSchema schema = found.schema().withoutDropped();
-        printHeaderWithTimestamp(schema, out);
-        try (StoreSnapshot store = DamagedStores.open(file)) {
-            int holes = ReadableRows.scan(store, found.id(), row -> printWithTimestamp(schema, row.toMessage(), out));
+        try (DamagedStore store = DamagedStores.open(file)) {
+            ReplayedTablets replayed = ReplayedTablets.of(store, found.id());
+            List<End> ends = replayed.ends().stream()
+                    .filter(end -> tablet == null || end.tabletId() == tablet)
+                    .toList();
+            if (tablet != null && ends.isEmpty()) {
+                throw SqlState.UNDEFINED_OBJECT.error(
+                        "no tablet " + tablet + " of table " + table + " can be found in " + file,
+                        "Without --tablet, all of the table's rows that it has are printed.");
+            }
+            KeyRange keys = tablet == null ? KeyRange.ALL : ends.getFirst().keys();
+            printHeaderWithTimestamp(schema, out);
+            int holes = replayed.scan(keys, all, row -> printWithTimestamp(schema, row.toMessage(), out));
             out.flush();
+            ends.forEach(end -> System.err.println(describe(end)));
+            List<String> flaws = new ArrayList<>();
             if (holes > 0) {
+                flaws.add("the rows in " + holes + " damaged places are missing from the output");
+            }
+            if (replayed.doubts(keys) > 0) {
+                flaws.add("the later writes of " + replayed.doubts(keys) + " keys depend on damaged rows, and "
+                        + (all ? "may have come out otherwise" : "are printed only with --all"));
+            }
+            if (replayed.isStateDamaged() || ends.stream().anyMatch(end -> end.log() == Log.HAS_A_GAP)) {
+                flaws.add("the latest writes cannot be applied, so rows may be missing, outdated or deleted");
+            }
+            if (!flaws.isEmpty()) {
                 throw SqlState.DATA_CORRUPTED.error(
-                        "the rows in " + holes + " damaged places are missing from the output",
-                        "The damaged stores of other servers may have them.");
+                        String.join("; ", flaws), "The damaged stores of other servers may have them.");
             }
         }
+    }
+
+    private static String describe(End end) {
+        return "Tablet %d is printed as of %s, %s"
+                .formatted(
+                        end.tabletId(),
+                        Micros.toInstant(end.timestamp()),
+                        switch (end.log()) {
+                            case APPLIED -> "the end of its log.";
+                            case NONE_KEPT -> "when the store ends. No later entries are kept with it.";
+                            case HAS_A_GAP -> "where its log has a gap.";
+                        });
     }
 
     private static void printHeaderWithTimestamp(TableSchema schema, CSVPrinter out) throws IOException {

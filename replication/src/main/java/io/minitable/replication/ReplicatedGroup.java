@@ -81,4 +81,7 @@ public interface ReplicatedGroup<R> {
 
     /** Destroys this replica's state, which is damaged, and fetches another replica's. */
     void rebuild();
+
+    /** What its log has. */
+    HeldEntries entries();
 }

@@ -34,10 +34,9 @@ public interface StateStore<R> {
 
     /**
      * The last resort of a group that has no machine here, and none to be had from its members: makes one of what is left of a store
-     * that was damaged. It is durable, and its index is within the bounds. The future does not fail.
+     * that was damaged. It is durable, and the log continues it. The future does not fail.
      */
-    default CompletableFuture<Optional<StateMachine<R>>> mend(
-            long groupId, long lowestIndex, long highestIndex, List<NodeRef> members) {
+    default CompletableFuture<Optional<StateMachine<R>>> mend(long groupId, HeldEntries log, List<NodeRef> members) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

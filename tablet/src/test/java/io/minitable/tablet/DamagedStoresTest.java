@@ -2,28 +2,24 @@ package io.minitable.tablet;
 
 import static io.minitable.tablet.Requests.puts;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.protocol.GroupSnapshotRequest;
 import io.minitable.tablet.VirtualServers.Server;
-import io.minitable.tablet.state.ReadableRows;
-import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.state.ReplayedTablets;
+import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.StoreOptions;
-import io.minitable.tablet.storage.StoreSnapshot;
 import io.minitable.tablet.storage.rocks.DamagedStores;
 import io.minitable.tablet.storage.rocks.RocksStore;
 import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,8 +95,8 @@ class DamagedStoresTest {
         cluster.until(() -> Files.exists(folder.resolve("store0.corrupt")));
 
         List<Key> keys = new ArrayList<>();
-        try (StoreSnapshot store = DamagedStores.open(folder.resolve("store0.corrupt"))) {
-            assertThat(ReadableRows.scan(store, Requests.TABLE, row -> keys.add(row.key())))
+        try (DamagedStore store = DamagedStores.open(folder.resolve("store0.corrupt"))) {
+            assertThat(ReplayedTablets.of(store, Requests.TABLE).scan(KeyRange.ALL, false, row -> keys.add(row.key())))
                     .isPositive();
         }
         assertThat(keys).doesNotHaveDuplicates().hasSizeBetween(ROWS - 600, ROWS - 1);
@@ -109,17 +105,7 @@ class DamagedStoresTest {
     private void damage(int position) throws IOException {
         Server server = members.get(position);
         server.store.flush();
-        List<Path> files;
-        try (Stream<Path> all = Files.list(folder.resolve("store" + position))) {
-            files = all.filter(file -> file.toString().endsWith(".sst")).toList();
-        }
-        Path largest = files.stream()
-                .max(Comparator.comparingLong(file -> file.toFile().length()))
-                .orElseThrow();
-        byte[] bytes = Files.readAllBytes(largest);
-        bytes[bytes.length * (position + 1) / 5] ^= 1;
-        Files.write(largest, bytes, StandardOpenOption.WRITE);
-        assertThatThrownBy(() -> IntStream.rangeClosed(0, 2 * files.size()).forEach(_ -> server.store.scrub()))
-                .isInstanceOf(StoreException.class);
+        StoreDamage.flip(
+                server.store, StoreDamage.largestFile(folder.resolve("store" + position)), (position + 1) / 5.0);
     }
 }

@@ -211,7 +211,7 @@ final class CatchUp<R> {
                 && host.beginSnapshot()) {
             hopeTick = ticker.now();
             transfer = host.store
-                    .mend(log.groupId(), log.baseIndex(), log.lastIndex(), Members.all(log.committedMembers()))
+                    .mend(log.groupId(), replica.entries(), Members.all(log.committedMembers()))
                     .thenAccept(machine -> {
                         host.endSnapshot();
                         mendingPauseTicks = machine.isPresent()

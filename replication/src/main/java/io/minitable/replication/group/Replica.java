@@ -10,6 +10,7 @@ import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.Closing;
+import io.minitable.replication.HeldEntries;
 import io.minitable.replication.ReplicaStatus;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.Room;
@@ -204,6 +205,11 @@ final class Replica<R> implements ReplicatedGroup<R> {
             host.store.destroy(id());
             wake();
         }
+    }
+
+    @Override
+    public HeldEntries entries() {
+        return new LogEntries(log());
     }
 
     long appliedIndex() {

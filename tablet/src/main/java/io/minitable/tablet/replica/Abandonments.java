@@ -9,6 +9,7 @@ import io.minitable.protocol.AbandonedRowsHeader;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.TabletRecord;
+import io.minitable.replication.HeldEntries;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -88,7 +89,8 @@ public final class Abandonments {
             return;
         }
         if (request.getOnlyIfEmpty() && replicas.all().stream().noneMatch(held -> held.id() == request.getTabletId())) {
-            host.withdraw(request.getTabletId(), Futures::done);
+            host.group(request.getTabletId())
+                    .ifPresent(group -> host.withdraw(group.id(), () -> keepLog(group.id(), group.entries())));
         }
         if (replica == null || request.getOnlyIfEmpty()) {
             return;
@@ -105,6 +107,17 @@ public final class Abandonments {
         }
         StoredTablets.beginAbandoning(keeper.store(), request);
         withdraw(replica, request);
+    }
+
+    /** A replica whose store was damaged has its latest writes only in its log. */
+    private CompletableFuture<Void> keepLog(long tabletId, HeldEntries log) {
+        return replicas.keepLog(tabletId, log).exceptionallyCompose(failure -> {
+            LOG.warn(
+                    "The log of tablet {} cannot be set aside yet: {}",
+                    tabletId,
+                    MinitableException.from(failure).getMessage());
+            return environment.loop().after(RETRY).thenCompose(_ -> keepLog(tabletId, log));
+        });
     }
 
     public boolean isBusy() {

@@ -8,11 +8,11 @@ import io.minitable.protocol.DamagedRowsResponse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletSnapshotChunk;
 import io.minitable.protocol.TabletSnapshotHeader;
+import io.minitable.replication.HeldEntries;
 import io.minitable.replication.SnapshotSink;
 import io.minitable.replication.StateMachine;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.tablet.state.DamagedTablet;
 import io.minitable.tablet.state.StoredTablets;
@@ -20,7 +20,6 @@ import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
-import io.minitable.tablet.storage.StoreSnapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,24 +40,16 @@ final class Mender {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    /** The stores are closed so often, so that later ones are found, and one that is deleted frees its space. */
-    private static final Duration KEEP_OPEN = Duration.ofSeconds(5);
-
     private final Environment environment;
     private final Replicas replicas;
-    private final Store store;
-    private final Worker reader;
-
-    /** It belongs to the worker. */
-    private @Nullable List<StoreSnapshot> opened;
-
-    private boolean closesSoon;
+    private final DamagedReader stores;
+    private final LogKeeper logs;
 
     Mender(Environment environment, Replicas replicas, Store store) {
         this.environment = environment;
         this.replicas = replicas;
-        this.store = store;
-        this.reader = environment.newWorker("tablet-mend", 1);
+        this.stores = new DamagedReader(environment, store);
+        this.logs = new LogKeeper(environment.loop(), stores);
     }
 
     void serve() {
@@ -75,7 +65,29 @@ final class Mender {
                                         request.getEnd().toByteArray())));
     }
 
+    /** If it fails, the log is kept with the damaged stores before that is logged, since an operator then turns to those. */
     CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(
+            long tabletId, HeldEntries log, List<NodeRef> members) {
+        return transfer(tabletId, log.baseIndex(), log.lastIndex(), members)
+                .exceptionallyCompose(failure ->
+                        logs.keepIfGrown(tabletId, log).thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                .thenCompose(machine ->
+                        (machine.isEmpty() ? logs.keepIfGrown(tabletId, log) : Futures.done()).thenApply(_ -> machine))
+                .exceptionally(failure -> {
+                    LOG.error(
+                            "Tablet {} cannot be mended: {}",
+                            tabletId,
+                            MinitableException.from(failure).getMessage());
+                    return Optional.empty();
+                });
+    }
+
+    CompletableFuture<Void> keepLog(long tabletId, HeldEntries log) {
+        stores.reopen();
+        return logs.keep(tabletId, log).thenAccept(_ -> {});
+    }
+
+    private CompletableFuture<Optional<StateMachine<List<WriteResult>>>> transfer(
             long tabletId, long lowestIndex, long highestIndex, List<NodeRef> members) {
         return withCopies(
                         tabletId,
@@ -85,14 +97,7 @@ final class Mender {
                         .flatMap(
                                 copy -> replicas.receive(tabletId, copy.header().toByteString())
                                         .map(sink -> new Transfer(copy, sink, members).run()))
-                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
-                .exceptionally(failure -> {
-                    LOG.error(
-                            "Tablet {} cannot be mended: {}",
-                            tabletId,
-                            MinitableException.from(failure).getMessage());
-                    return Optional.empty();
-                });
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
     }
 
     /** Retry records, unlike rows, are the same only in a copy of the very same entry. */
@@ -113,24 +118,8 @@ final class Mender {
     }
 
     private <T> CompletableFuture<T> withCopies(long tabletId, Function<Stream<DamagedTablet>, T> reading) {
-        if (!closesSoon) {
-            closesSoon = true;
-            environment.loop().schedule(KEEP_OPEN, () -> {
-                closesSoon = false;
-                reader.run(this::close);
-            });
-        }
-        return reader.call(() -> {
-            opened = opened == null ? store.openSetAside() : opened;
-            return reading.apply(opened.stream().flatMap(damaged -> DamagedTablet.find(damaged, tabletId).stream()));
-        });
-    }
-
-    private void close() {
-        if (opened != null) {
-            opened.forEach(StoreSnapshot::close);
-            opened = null;
-        }
+        return stores.call(all ->
+                reading.apply(all.stream().flatMap(damaged -> DamagedTablet.find(damaged, tabletId).stream())));
     }
 
     /** One tablet on its way back into the store. */

@@ -10,6 +10,7 @@ import io.minitable.protocol.PinRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletSnapshotHeader;
+import io.minitable.replication.HeldEntries;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.replication.SnapshotSink;
@@ -312,8 +313,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     @Override
     public CompletableFuture<Optional<StateMachine<List<WriteResult>>>> mend(
-            long groupId, long lowestIndex, long highestIndex, List<NodeRef> members) {
-        return mender.mend(groupId, lowestIndex, highestIndex, members);
+            long groupId, HeldEntries log, List<NodeRef> members) {
+        return mender.mend(groupId, log, members);
+    }
+
+    /** Copies the log of a replica that has no state to the damaged stores, if there are any. */
+    CompletableFuture<Void> keepLog(long tabletId, HeldEntries log) {
+        return mender.keepLog(tabletId, log);
     }
 
     @Override

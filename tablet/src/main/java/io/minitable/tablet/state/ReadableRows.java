@@ -3,40 +3,65 @@ package io.minitable.tablet.state;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.storage.DamagedStore;
+import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreReader;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Reads all that can be read of a table in a damaged store. */
-public final class ReadableRows {
+final class ReadableRows {
     /** How much longer than the last good key the keys are among which the end of a hole is sought. */
     private static final int EXTRA_BYTES = 32;
 
     private ReadableRows() {}
 
     /** Returns the number of holes. The rows come in no useful order. */
-    public static int scan(StoreReader store, long tableId, Consumer<StoredRow> reader) {
+    static int scan(DamagedStore store, long tableId, KeyRange keys, Consumer<StoredRow> reader) {
         int holes = 0;
-        for (Span span : Rows.spans(tableId, KeyRange.ALL, HashBand.ALL)) {
+        for (Span span : Rows.spans(tableId, keys, HashBand.ALL)) {
             byte[] from = span.start();
             while (Arrays.compareUnsigned(from, span.end()) < 0) {
                 try (StoreCursor entries = store.cursor(new Span(span.space(), from, span.end()))) {
                     for (; entries.valid(); entries.next()) {
-                        from = entries.key();
-                        reader.accept(Rows.decode(Rows.keyOf(from), entries.value()));
+                        reader.accept(Rows.decode(Rows.keyOf(entries.key()), entries.value()));
+                        from = Arrays.copyOf(entries.key(), entries.key().length + 1);
                     }
                     from = span.end();
                 } catch (StoreException damage) {
                     holes++;
-                    from = endOfHole(store, new Span(span.space(), from, span.end()));
+                    Span hole =
+                            new Span(span.space(), from, endOfHole(store, new Span(span.space(), from, span.end())));
+                    readSingly(store, hole, reader);
+                    from = hole.end();
                 }
             }
         }
         return holes;
+    }
+
+    /** A hole in one file stops a cursor in all, but the later rows of these keys are in others. */
+    private static void readSingly(DamagedStore store, Span hole, Consumer<StoredRow> reader) {
+        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        store.listKeys(hole, keys::add);
+        for (byte[] key : keys) {
+            storedAt(store, key).ifPresent(stored -> reader.accept(Rows.decode(Rows.keyOf(key), stored)));
+        }
+    }
+
+    private static Optional<byte[]> storedAt(StoreReader store, byte[] key) {
+        try {
+            return Optional.ofNullable(store.get(Space.ROWS, key));
+        } catch (StoreException damage) {
+            return Optional.empty();
+        }
     }
 
     /** The damage hides which key comes next, so keys are taken as numbers, and tried in steps that double and then halve. */

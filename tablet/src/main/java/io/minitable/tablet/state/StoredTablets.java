@@ -85,7 +85,7 @@ public final class StoredTablets {
         return tablets;
     }
 
-    private static List<TabletRecord> records(Store store) {
+    static List<TabletRecord> records(Store store) {
         List<TabletRecord> records = new ArrayList<>();
         try (StoreCursor cursor = store.cursor(StateKeys.ALL)) {
             while (cursor.valid()) {

@@ -298,7 +298,7 @@ public final class BufferedStore implements Store {
     }
 
     @Override
-    public List<StoreSnapshot> openSetAside() {
+    public List<DamagedStore> openSetAside() {
         return store.openSetAside();
     }
 

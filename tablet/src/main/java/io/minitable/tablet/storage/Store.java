@@ -58,7 +58,7 @@ public interface Store extends StoreReader, AutoCloseable {
     void reset();
 
     /** Opens, for reading, those that were set aside and can be opened, the latest first. It blocks. */
-    default List<StoreSnapshot> openSetAside() {
+    default List<DamagedStore> openSetAside() {
         return List.of();
     }
 

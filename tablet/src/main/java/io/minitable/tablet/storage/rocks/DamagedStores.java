@@ -1,12 +1,9 @@
 package io.minitable.tablet.storage.rocks;
 
 import io.minitable.core.DurableFiles;
-import io.minitable.tablet.storage.Space;
-import io.minitable.tablet.storage.Span;
-import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreOptions;
-import io.minitable.tablet.storage.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,13 +41,13 @@ public final class DamagedStores {
         return Files.exists(folder.resolve("CURRENT"));
     }
 
-    /** It changes nothing in the folder. */
-    public static StoreSnapshot open(Path folder) {
-        return new Reader(new RocksDatabase(folder, READING, true));
+    /** Opening changes nothing in the folder. */
+    public static DamagedStore open(Path folder) {
+        return new DamagedFolder(folder, new RocksDatabase(folder, READING, true));
     }
 
-    static List<StoreSnapshot> openBeside(Path directory) {
-        List<StoreSnapshot> opened = new ArrayList<>();
+    static List<DamagedStore> openBeside(Path directory) {
+        List<DamagedStore> opened = new ArrayList<>();
         for (Path folder : besides(directory)) {
             try {
                 opened.add(open(folder));
@@ -66,28 +62,12 @@ public final class DamagedStores {
         try (Stream<Path> siblings = Files.list(directory.toAbsolutePath().resolveSibling("."))) {
             return siblings.filter(
                             path -> String.valueOf(path.getFileName()).startsWith(directory.getFileName() + SUFFIX))
-                    .sorted(Comparator.<Path>comparingLong(path -> path.toFile().lastModified())
+                    .sorted(Comparator.<Path>comparingLong(
+                                    path -> path.resolve("CURRENT").toFile().lastModified())
                             .reversed())
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private record Reader(RocksDatabase database) implements StoreSnapshot {
-        @Override
-        public byte @Nullable [] get(Space space, byte[] key) {
-            return database.call(rocks -> rocks.get(database.family(space), key));
-        }
-
-        @Override
-        public StoreCursor cursor(Span span) {
-            return RocksCursor.open(database, null, span);
-        }
-
-        @Override
-        public void close() {
-            database.close();
         }
     }
 }

@@ -2,6 +2,7 @@ package io.minitable.tablet.storage.rocks;
 
 import io.minitable.core.DurableFiles;
 import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.RowFile;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
@@ -313,7 +314,7 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public List<StoreSnapshot> openSetAside() {
+    public List<DamagedStore> openSetAside() {
         return DamagedStores.openBeside(directory);
     }
 

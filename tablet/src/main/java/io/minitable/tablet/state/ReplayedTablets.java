@@ -1,0 +1,219 @@
+package io.minitable.tablet.state;
+
+import com.google.protobuf.ByteString;
+import io.minitable.core.HashBand;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.GroupEntry;
+import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletCommand.KnownRow;
+import io.minitable.protocol.UnfinishedWrites;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.tablet.api.Change;
+import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.storage.DamagedStore;
+import io.minitable.tablet.storage.MemoryStore;
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.Store;
+import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.StoreException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * A table's tablets in a damaged store, taken to the ends of the logs that were kept with it. The entries are applied in memory, to
+ * copies of the rows that they name.
+ *
+ * <p>A row that cannot be read is taken to be absent, which may give a write another outcome than it had. Its key is in
+ * <em>doubt</em> until a write that depends on nothing doubtful has replaced it.
+ */
+public final class ReplayedTablets {
+    private final DamagedStore damaged;
+    private final long tableId;
+    private final Store memory = new MemoryStore();
+    private final Set<Key> copied = new HashSet<>();
+    private final Set<Key> doubtful = new HashSet<>();
+    private final Map<Long, End> ends = new TreeMap<>();
+    private boolean isStateDamaged;
+
+    /** How a tablet's kept log met its rows. */
+    public enum Log {
+        APPLIED,
+        NONE_KEPT,
+        HAS_A_GAP
+    }
+
+    /** A tablet after its last entry, which has this timestamp. */
+    public record End(long tabletId, KeyRange keys, long timestamp, Log log) {}
+
+    private ReplayedTablets(DamagedStore damaged, long tableId) {
+        this.damaged = damaged;
+        this.tableId = tableId;
+    }
+
+    public static ReplayedTablets of(DamagedStore damaged, long tableId) {
+        ReplayedTablets replayed = new ReplayedTablets(damaged, tableId);
+        // From the right, so that a tablet has had its last write before its left neighbour absorbs it.
+        replayed.load().stream()
+                .sorted(Comparator.comparing((Tablet tablet) -> tablet.range().start())
+                        .reversed())
+                .forEach(replayed::replay);
+        return replayed;
+    }
+
+    private List<Tablet> load() {
+        try (StoreCursor state = damaged.cursor(StateKeys.ALL)) {
+            for (; state.valid(); state.next()) {
+                memory.write(batch -> batch.put(Space.STATE, state.key(), state.value()));
+            }
+        } catch (StoreException damage) {
+            isStateDamaged = true;
+            return List.of();
+        }
+        for (var record : StoredTablets.records(memory)) {
+            byte[] unfinished = memory.get(Space.STATE, StateKeys.unfinished(record.getTabletId()));
+            if (record.getTableId() != tableId) {
+                StoredTablets.erase(memory, record);
+            } else if (unfinished != null) {
+                Formats.parse(UnfinishedWrites.parser(), unfinished)
+                        .getWritesList()
+                        .forEach(write -> copy(Key.from(write.getMutation().getKey())));
+            }
+        }
+        return StoredTablets.load(memory);
+    }
+
+    private void replay(Tablet tablet) {
+        long index = Math.max(1, tablet.appliedIndex());
+        int term = 0;
+        Log log = Log.NONE_KEPT;
+        for (Iterator<List<GroupEntry>> runs = damaged.keptEntries(tablet.id()).iterator(); runs.hasNext(); ) {
+            List<GroupEntry> run = runs.next();
+            log = run.getFirst().getIndex() > index + 1 ? Log.HAS_A_GAP : Log.APPLIED;
+            for (GroupEntry entry : run) {
+                // One of an earlier term was kept before a new leader's entries took its place.
+                if (entry.getIndex() == index + 1 && entry.getTerm() >= term) {
+                    index++;
+                    term = entry.getTerm();
+                    if (!entry.getCommand().isEmpty()) {
+                        apply(tablet, index, Formats.parse(TabletCommand.parser(), entry.getCommand()));
+                    }
+                }
+            }
+        }
+        ends.values().removeIf(absorbed -> tablet.range().encloses(absorbed.keys()));
+        ends.put(tablet.id(), new End(tablet.id(), tablet.range(), tablet.lastEntry(), log));
+    }
+
+    private void apply(Tablet tablet, long index, TabletCommand command) {
+        Set<Key> unsure = prepare(command);
+        List<Change> changes = new ArrayList<>();
+        tablet.watch(changes::addAll);
+        Tablet child =
+                tablet.apply(index, command, GroupMembers::getDefaultInstance).child();
+        changes.forEach(change -> doubtful.remove(change.key()));
+        doubtful.addAll(unsure);
+        memory.write(batch -> batch.delete(ChangeLog.since(tableId, 0)));
+        if (child != null) {
+            replay(child);
+        }
+    }
+
+    /** Copies the rows that an entry names, and gives the keys whose mutations may not come out as they did. */
+    private Set<Key> prepare(TabletCommand command) {
+        Map<ByteString, KnownRow> known = new HashMap<>();
+        for (KnownRow row : command.getKnownRowsList()) {
+            known.put(row.getKey(), row);
+            learn(row);
+        }
+        Set<Key> unsure = new HashSet<>();
+        for (WriteRequest write : command.getWritesList()) {
+            boolean mayHaveStopped = false;
+            for (Mutation mutation : write.getMutationsList()) {
+                Key key = Key.from(mutation.getKey());
+                copy(key);
+                boolean isInformed = known.containsKey(mutation.getKey()) && !Mutations.isPatch(mutation);
+                boolean inDoubt = unsure.contains(key) || (doubtful.contains(key) && !isInformed);
+                if (mayHaveStopped || (inDoubt && !Mutations.isBlind(mutation))) {
+                    unsure.add(key);
+                    mayHaveStopped = write.getOrder() == WriteRequest.Order.RISING_UNTIL_MISS;
+                }
+            }
+        }
+        return unsure;
+    }
+
+    /** Takes a doubtful row from an entry whose leader has put all of it there. */
+    private void learn(KnownRow known) {
+        Key key = Key.from(known.getKey());
+        copy(key);
+        if ((known.getCommitTimestamp() == 0 || known.hasValue()) && doubtful.remove(key)) {
+            StoredRow row = known.getCommitTimestamp() == 0
+                    ? null
+                    : new StoredRow(
+                            key, known.getCommitTimestamp(), known.getValue().toByteArray());
+            memory.write(batch -> Rows.write(batch, tableId, new Change(key, key.hash(), 0, null, row)));
+        }
+    }
+
+    private void copy(Key key) {
+        if (copied.add(key)) {
+            byte[] place = Rows.locate(tableId, key, key.hash());
+            try {
+                byte[] stored = damaged.get(Space.ROWS, place);
+                if (stored != null) {
+                    memory.write(batch -> batch.put(Space.ROWS, place, stored));
+                }
+            } catch (StoreException damage) {
+                doubtful.add(key);
+            }
+        }
+    }
+
+    /** By id. */
+    public List<End> ends() {
+        return List.copyOf(ends.values());
+    }
+
+    /** Whether the tablets' records cannot be read, so that no log was applied. */
+    public boolean isStateDamaged() {
+        return isStateDamaged;
+    }
+
+    /** How many of these keys are in doubt. */
+    public long doubts(KeyRange keys) {
+        return doubtful.stream().filter(keys::contains).count();
+    }
+
+    /** Gives the rows of these keys in no useful order, and returns the number of holes among them. */
+    public int scan(KeyRange keys, boolean withDoubtful, Consumer<StoredRow> reader) {
+        Predicate<Key> isWanted = key -> withDoubtful || !doubtful.contains(key);
+        for (Span span : Rows.spans(tableId, keys, HashBand.ALL)) {
+            try (StoreCursor rows = memory.cursor(span)) {
+                for (; rows.valid(); rows.next()) {
+                    Key key = Rows.keyOf(rows.key());
+                    if (isWanted.test(key)) {
+                        reader.accept(Rows.decode(key, rows.value()));
+                    }
+                }
+            }
+        }
+        return ReadableRows.scan(damaged, tableId, keys, row -> {
+            if (!copied.contains(row.key())) {
+                reader.accept(row);
+            }
+        });
+    }
+}
