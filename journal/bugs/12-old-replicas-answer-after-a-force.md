@@ -22,4 +22,4 @@ The mark is a new command in the controllers' log.
 
 **Left.** The controllers do not know Java clients, so one that is cut off with the old replicas is still served. So is a gateway that was drained but not stopped. By the argument above no fix exists for those. Their writes are kept and listed; their reads can be old.
 
-**Test.** `ForceLossesTest`, and `TwoRolesTest`, which replaces a test that demanded the force without the operator's word. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused.
+**Test.** `ForceLossesTest`, and `TwoRolesTest`, which replaces a test that demanded the force without the operator's word. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused. The old scenario stands beside it, with that outcome.

@@ -27,4 +27,4 @@ measured.
 broke. That is within the meaning of `40003`.
 
 **Test.** `InterruptedWritesTest.nothingPassesAWriteThatTimedOut`. `WriteFaultsTest` sent several writes in doubt on one
-connection, and now gives each its own.
+connection, and now gives each its own. The old series stands beside that, and demands `57014` and no rows.

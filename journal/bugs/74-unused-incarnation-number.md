@@ -10,7 +10,7 @@ Its next start had to take 3. A member vouches only for the number right after t
 **Fix.** An incarnation never changes to number 1 once it exists. A first one with another number keeps it, and joins as soon as one voter has stored it, so that no old
 copy of its disk can take the same. Without another voter it could do nothing anyway. The wait of a second for the last reports is gone.
 
-`IncarnationsTest.noOldCopyIsTrustedAfterALifeThatLearnedLateThatItWasTheFirst` had such a replica join while cut off from both others. It is now cut off from one. Its checks are the same.
+`IncarnationsTest.noOldCopyIsTrustedAfterALifeThatLearnedLateThatItWasTheFirst` had such a replica join while cut off from both others. It is now cut off from one. Its checks are the same. The old scenario stands beside it, and joins only after the cut.
 
 **Cost.** Such a replica joins a round trip later. Stored replicas that are in the bad state leave it when they next start with all members up, as they do in an upgrade.
 

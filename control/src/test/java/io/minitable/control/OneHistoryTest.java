@@ -238,6 +238,29 @@ class OneHistoryTest {
     }
 
     @Test
+    void aForceWaitsForTheDrainOfALostGatewayAndReachesOneThatHearsOnlyTabletServers() {
+        cluster.createTable("docs", 1);
+        TabletListing tablet = cluster.tablets().getFirst();
+        long id = tablet.getRoute().getTabletId();
+        Node late = cluster.start("late", NodeRole.GATEWAY);
+        Node away = cluster.start("away", NodeRole.GATEWAY);
+        cluster.runSeconds(2);
+        loseMajority(tablet);
+        away.crash();
+        cluster.world
+                .network()
+                .hold(packet -> packet.method().equals(ControlMethods.READ_CATALOG)
+                        && (packet.from().equals("late") || packet.to().equals("late")));
+
+        cluster.assertRefused(client.forceTablet(id, false), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.await(client.drainNode("away"));
+
+        assertThat(cluster.await(client.forceTablet(id, false))).endsWith("have not been told: away");
+        assertThat(late.agent.catalog().requireTable("docs").descriptor().getAbandonedTabletIdsList())
+                .containsExactly(id);
+    }
+
+    @Test
     void aForceThatFindsNoReplicaNeedsConsentAndTheReplicasThatReturnAreSetAside() {
         cluster.createTable("docs", 1);
         TabletListing tablet = cluster.tablets().getFirst();

@@ -51,6 +51,20 @@ class IncarnationsTest {
         assertThatACopyIsNotTrustedAfterAnotherLife(GROUP, first, third);
     }
 
+    /** It joins only once a voter has stored its number. */
+    @Test
+    void noOldCopyIsTrustedAfterALifeThatLearnedThatWhileCutOffFromAll() {
+        forgetful.host.expectNewGroupsFrom(Long.MAX_VALUE);
+        network.isolate(forgetful.self.getAddress());
+        groups.found(GROUP, 3);
+        forgetful.host.expectNewGroupsFrom(GROUP);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(forgetful.count("joined_as_new")).isZero();
+        network.heal();
+        groups.awaitSettled(GROUP);
+        assertThatACopyIsNotTrustedAfterAnotherLife(GROUP, first, third);
+    }
+
     @Test
     void noOldCopyIsTrustedAfterAFirstLifeThatWasForgottenWhileBlankAndInvitedAgain() {
         network.hold(sentTo(forgetful).and(carrying(GroupMessage::hasReport)));

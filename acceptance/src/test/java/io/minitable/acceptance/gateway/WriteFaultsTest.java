@@ -30,6 +30,9 @@ class WriteFaultsTest {
             sql.run("INSERT INTO counter VALUES (1, 0)");
             incrementThroughAFailover(cluster, sql);
 
+            PreparedStatement insert = sql.prepare("INSERT INTO counter VALUES (?, 0)");
+            PreparedStatement read = sql.prepare("SELECT hits FROM counter WHERE id = ?");
+
             List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
             servers.forEach(cluster::pause);
             sql.run("SET statement_timeout = '500ms'");
@@ -38,7 +41,15 @@ class WriteFaultsTest {
             for (int id = 3; id < 6; id++) {
                 requireTrueErrorsOfPreparedStatements(cluster, id);
             }
+            // Statements behind a write in doubt wait for it, and send nothing.
+            for (int id = 6; id < 9; id++) {
+                int key = id;
+                Sql.fails("57014", () -> Sql.update(insert, key));
+                Sql.fails("57014", () -> Sql.with(read, key).executeQuery());
+            }
             servers.forEach(cluster::resume);
+            sql.run("RESET statement_timeout");
+            assertThat(sql.rows("SELECT count(*) FROM counter WHERE id >= 6")).isEqualTo("0");
         }
     }
 
