@@ -6,8 +6,11 @@
 
 **Fix.** The controller first asks the others, and is not forced if one has later members, or has brought it up to date meanwhile. It waits up to 5 s for those that are silent.
 
-**Cost.** A force takes 5 s longer while another controller is down.
+That left an old copy that reached neither of them. Its folder cannot tell that from the first force, or from the remedy for forced controllers that are lost. But every tablet server remembers the force.
+So the value now also names the last force that this controller or a tablet server knows. The old value no longer fits, and the status gives a new one for the remedy.
 
-**Left.** If both others stay out of reach, the old copy is forced. Nothing in its folder tells that from the first force, or from the remedy for forced controllers that are lost.
+**Cost.** A force takes 5 s longer while another controller, or every tablet server, is down. A controller without a leader asks each tablet server once a second.
 
-**Test.** `RestartedControllersTest.aSettingThatWasLeftInPlaceDoesNotForceAnOldCopyAgain`, and `…ThatIsAlone`, which is expected to fail.
+**Left.** An old copy that reaches no node which has heard of the force is forced again. It then cannot be told from the first time.
+
+**Test.** `RestartedControllersTest.aSettingThatWasLeftInPlaceDoesNotForceAnOldCopyAgain`, and `…ThatIsAlone`, which was expected to fail.

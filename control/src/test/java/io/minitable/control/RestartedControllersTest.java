@@ -7,7 +7,6 @@ import io.minitable.control.agent.NodeMemory;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.replication.disk.MemoryDisk;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,21 +74,24 @@ class RestartedControllersTest {
     }
 
     @Test
-    @KnownBug(value = "an old copy that reaches no other controller is forced again", failsWith = "the unused token")
     void aSettingThatWasLeftInPlaceDoesNotForceAnOldCopyThatIsAlone() {
         cluster.createTable("old", 1);
         MemoryDisk oldCopy = first.disk.copy();
         cluster.controllers().forEach(Node::crash);
         force();
+        long forcedAt = forcedAt();
 
         cluster.controllers().forEach(Node::crash);
         first.disk = oldCopy;
         first.restart();
         cluster.runSeconds(20);
 
-        assertThat(((ControllerRole) first.controller).forceToken())
-                .as("the unused token")
-                .contains("c1@1");
+        String token = ((ControllerRole) first.controller).forceToken().orElseThrow();
+        assertThat(token).isEqualTo("c1@1@" + forcedAt);
+
+        first.crash();
+        force(token);
+        assertThat(forcedAt()).isGreaterThan(forcedAt);
     }
 
     @Test
@@ -119,7 +121,11 @@ class RestartedControllersTest {
     }
 
     private void force() {
-        cluster.settings.put("controller.force_recovery", "c1@1");
+        force("c1@1");
+    }
+
+    private void force(String token) {
+        cluster.settings.put("controller.force_recovery", token);
         first.restart();
         cluster.start("c2", NodeRole.CONTROLLER);
         cluster.start("c3", NodeRole.CONTROLLER);

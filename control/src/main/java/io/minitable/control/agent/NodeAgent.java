@@ -123,7 +123,8 @@ public final class NodeAgent implements Cluster, Role {
         if (last.getVersion() == 0) {
             throw SqlState.UNAVAILABLE.error("this server has had no catalog yet");
         }
-        ReadCatalogResponse.Builder response = ReadCatalogResponse.newBuilder().setClusterId(clusterId);
+        ReadCatalogResponse.Builder response =
+                ReadCatalogResponse.newBuilder().setClusterId(clusterId).setForcedAt(last.getForcedAt());
         return CompletableFuture.completedFuture(
                 (last.getVersion() > request.getKnownVersion() ? response.setCatalog(last) : response).build());
     }

@@ -38,6 +38,7 @@ public final class ControlGroup {
     private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(100);
     private static final Duration RELAY_LIST_INTERVAL = Duration.ofSeconds(1);
     private static final int UPKEEPS_BETWEEN_COMPLAINTS = 100;
+    private static final int UPKEEPS_BETWEEN_ASKING = 10;
     private static final Duration HANDOVER_TIME = Duration.ofMillis(300);
 
     /** How long a force waits for the other controllers, which may be starting too, to speak against it. */
@@ -50,6 +51,7 @@ public final class ControlGroup {
     private final HeapStore<ControlResult> store;
     private final ReplicationHost<ControlResult> host;
     private final String forceToken;
+    private long rememberedForce;
     private int upkeepsWithoutLeader;
     private volatile boolean caughtUp;
 
@@ -73,7 +75,7 @@ public final class ControlGroup {
         if (!hasHistory()) {
             new Founding(environment, probes, this::hasHistory, this::found).attempt();
         }
-        if (isToBeForced()) {
+        if (isNamed()) {
             forceUnlessOutdated(environment.loop().nanoTime() + FORCE_PATIENCE.toNanos());
         }
         environment.loop().every(UPKEEP_INTERVAL, this::keepUp);
@@ -104,22 +106,40 @@ public final class ControlGroup {
     }
 
     /**
-     * It names this node and its members' index, so a setting that is left in place, or given to all, forces once. A replica
-     * that has lost its state has none.
+     * It names this node, its members' index and the last force, so a setting that is left in place, or given to all, forces once.
+     * A replica that has lost its state has none.
      */
     private Optional<String> forceTokenOf(ReplicatedGroup<ControlResult> group) {
+        long lastForce = Math.max(rememberedForce, state.catalog().state().getForcedAt());
+        return nameOf(group).map(name -> lastForce == 0 ? name : name + "@" + lastForce);
+    }
+
+    private Optional<String> nameOf(ReplicatedGroup<ControlResult> group) {
         return Optional.of(environment.self().getName() + "@" + group.members().getIndex())
                 .filter(_ -> group.status().hasState());
     }
 
-    private boolean isToBeForced() {
-        return forceToken().equals(Optional.of(forceToken));
+    private boolean isNamed() {
+        return replica()
+                .flatMap(this::nameOf)
+                .filter(name -> (forceToken + "@").startsWith(name + "@"))
+                .isPresent();
     }
 
-    /** An old copy of this folder has the old token again. Only another controller can tell that it has been used. */
+    /** Says whether there was an answer, or is nobody to ask. */
+    private CompletableFuture<Boolean> askLastForce() {
+        List<String> servers = tabletServers();
+        return probes.askLastForce(servers).thenApply(last -> {
+            rememberedForce = Math.max(rememberedForce, last.orElse(0));
+            return last.isPresent() || servers.isEmpty();
+        });
+    }
+
+    /** An old copy of this folder has the old token again. Only another node can tell that it has been used. */
     private void forceUnlessOutdated(long untilNanos) {
-        probes.askOthers().thenAccept(answers -> {
-            if (!isToBeForced()) {
+        CompletableFuture<Boolean> serverAnswered = askLastForce();
+        probes.askOthers().thenAcceptBoth(serverAnswered, (answers, hasServer) -> {
+            if (!isNamed()) {
                 LOG.warn("Not forced: the other controllers have brought this one up to date");
                 return;
             }
@@ -133,11 +153,16 @@ public final class ControlGroup {
                 LOG.warn(
                         "Not forced: {} has a later history. Remove controller.force_recovery, or stop that controller first",
                         later.get().getNode().getName());
-            } else if (answers.size() == probes.addresses().size() - 1
-                    || environment.loop().nanoTime() - untilNanos >= 0) {
+            } else if ((!hasServer || answers.size() < probes.addresses().size() - 1)
+                    && environment.loop().nanoTime() - untilNanos < 0) {
+                environment.loop().schedule(UPKEEP_INTERVAL, () -> forceUnlessOutdated(untilNanos));
+            } else if (forceToken().equals(Optional.of(forceToken))) {
                 force(group);
             } else {
-                environment.loop().schedule(UPKEEP_INTERVAL, () -> forceUnlessOutdated(untilNanos));
+                LOG.warn(
+                        "Not forced: controller.force_recovery does not name the last force. If the controllers that went on from"
+                                + " that are lost for good, set it to {}",
+                        forceToken().orElseThrow());
             }
         });
     }
@@ -164,6 +189,9 @@ public final class ControlGroup {
                 replaceVoters(group);
             }
             upkeepsWithoutLeader = group.leader().isPresent() ? 0 : upkeepsWithoutLeader + 1;
+            if (upkeepsWithoutLeader % UPKEEPS_BETWEEN_ASKING == 1) {
+                var _ = askLastForce();
+            }
             if (upkeepsWithoutLeader % UPKEEPS_BETWEEN_COMPLAINTS == UPKEEPS_BETWEEN_COMPLAINTS - 1) {
                 complain(group);
             }

@@ -1,17 +1,22 @@
 package io.minitable.control.group;
 
+import com.google.protobuf.MessageLite;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControllerLog;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ProbeControllerResponse;
+import io.minitable.protocol.ReadCatalogRequest;
+import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Rpc;
+import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -78,6 +83,17 @@ public final class ControllerProbes {
                 addresses.stream().filter(address -> !address.equals(own)).toList());
     }
 
+    /** The latest force of the controllers that these tablet servers remember, or 0. Empty if none answers in time. */
+    CompletableFuture<OptionalLong> askLastForce(List<String> tabletServers) {
+        ReadCatalogRequest request =
+                ReadCatalogRequest.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
+        return askEach(environment.rpc(), tabletServers, ControlMethods.WITNESS_CATALOG, request)
+                .thenApply(answers -> answers.stream()
+                        .filter(answer -> answer.getClusterId() == folderClusterId())
+                        .mapToLong(ReadCatalogResponse::getForcedAt)
+                        .max());
+    }
+
     /** The cluster that has accepted this data folder, or 0. */
     long folderClusterId() {
         return agent.id();
@@ -85,9 +101,14 @@ public final class ControllerProbes {
 
     /** The answers of these controllers that came in time. */
     public static CompletableFuture<List<ProbeControllerResponse>> ask(Rpc rpc, List<String> addresses) {
-        List<CompletableFuture<Optional<ProbeControllerResponse>>> calls = addresses.stream()
-                .map(address -> rpc.call(address, PROBE, Empty.getDefaultInstance(), TIMEOUT)
-                        .handle((answer, _) -> Optional.ofNullable(answer)))
+        return askEach(rpc, addresses, PROBE, Empty.getDefaultInstance());
+    }
+
+    private static <Q extends MessageLite, R extends MessageLite> CompletableFuture<List<R>> askEach(
+            Rpc rpc, List<String> addresses, Method<Q, R> method, Q request) {
+        List<CompletableFuture<Optional<R>>> calls = addresses.stream()
+                .map(address ->
+                        rpc.call(address, method, request, TIMEOUT).handle((answer, _) -> Optional.ofNullable(answer)))
                 .toList();
         return Futures.all(calls)
                 .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
