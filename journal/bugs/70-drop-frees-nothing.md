@@ -19,6 +19,7 @@
 
 **Cost.** Steps run one at a time and rewrite rows more often, so a nearly full server takes writes more slowly (not measured).
 
-**Left.** A step needs room for one table file, up to a write buffer. A few deletes that are spread over more data than fits free nothing until there is more room.
+**Left.** A step needs room for one table file, up to a write buffer. A few deletes that are spread over more data than fits free nothing until there is more room:
+RocksDB cuts a file only between blocks, and one block holds some hundred deletes.
 
-**Test.** `CrampedStoreTest`, `ReclaimTest`.
+**Test.** `ReclaimTest`, and `CrampedStoreTest`, which has the thin deletes as a known bug.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.minitable.testing.KnownBug;
 import io.minitable.tablet.storage.RowFile;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
@@ -227,5 +228,22 @@ class CrampedStoreTest {
         compactAll();
         assertThat(store.health().behind()).isFalse();
         assertHasItsRows();
+    }
+
+    @Test
+    @KnownBug(
+            value = "deletes that are spread thinly over more rows than fit free nothing on a full disk",
+            failsWith = "bytes of rows after the deletes")
+    void aFewDeletesAllOverATableFreeTheirSpace() {
+        fill(0, 3 * MB);
+        long before = store.approximateBytes(span(1));
+        List<Long> ids = List.copyOf(tables.get(1));
+        store.write(batch -> {
+            for (int row = 0; row < ids.size(); row += 20) {
+                batch.delete(Space.ROWS, key(1, ids.get(row)));
+            }
+        });
+        compactAll();
+        assertThat(store.approximateBytes(span(1))).as("bytes of rows after the deletes").isLessThan(before * 97 / 100);
     }
 }
