@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.minitable.testing.KnownBug;
 import io.minitable.tablet.storage.RowFile;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
@@ -15,6 +14,7 @@ import io.minitable.tablet.storage.StoreHealth;
 import io.minitable.tablet.storage.StoreOptions;
 import io.minitable.tablet.storage.StoreReader;
 import io.minitable.tablet.storage.StoreSnapshot;
+import io.minitable.testing.KnownBug;
 import java.io.File;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -244,6 +244,8 @@ class CrampedStoreTest {
             }
         });
         compactAll();
-        assertThat(store.approximateBytes(span(1))).as("bytes of rows after the deletes").isLessThan(before * 97 / 100);
+        assertThat(store.approximateBytes(span(1)))
+                .as("bytes of rows after the deletes")
+                .isLessThan(before * 97 / 100);
     }
 }
