@@ -8,8 +8,12 @@
 counted values and the ties of top lists. The column of an extreme's results is counted before it is made, and a result row is checked after each value. The query
 then takes the usual way: the reserve, and after that DuckDB in its capped process.
 
-**What is left.** In the case that showed it, on a busy machine, DuckDB had not finished after a minute, and the query ended with `53000`; both servers lived. The columns that are computed for one block are each bounded at 64 MB, but not together. A query that ends one server is still sent to the next.
+A hundred `max(rpad(…))` in one query ended a server too, since each derived column was bounded and their sum was not. Long derived columns now count as the query's memory, a block's may take 96 MB together,
+and only two threads at a time make one. A function that gives strings is first called for 64 rows, to learn how many fit in a reply. That costs a call or two for each block; not timed.
+
+**What is left.** In the case that showed it, on a busy machine, DuckDB had not finished after a minute, and the query ended with `53000`; both servers lived. The dictionaries of derived strings are bounded for each query, but not for all together. A query that ends one server is still sent to the next: a gateway cannot tell
+that from a server that was killed, whose queries must go on.
 
 **Cost.** An addition for each string read; not timed.
 
-**Test.** `QueryMemoryTest.copiesOfALongDefaultAreCountedAsTheyAreMade`.
+**Test.** `QueryMemoryTest.copiesOfALongDefaultAreCountedAsTheyAreMade` and `CrowdsTest.longColumnsThatAreDerivedOnASampleEndNoServer`.

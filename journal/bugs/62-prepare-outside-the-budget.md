@@ -10,6 +10,6 @@
 
 **Cost.** Long statements that were kept before may now get `53200`.
 
-**Left.** A short text with a wide result, such as `SELECT *` of 1,600 columns, still counts as short. The rows that a cursor holds are [not counted](59-paging-sessions-end-the-gateway.md).
+**Later.** A prepared statement also counts its result's columns, and a cursor its bound tree and [its rows](59-paging-sessions-end-the-gateway.md).
 
 **Test.** `KeptStatementsTest`.

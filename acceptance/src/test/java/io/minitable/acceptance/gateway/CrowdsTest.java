@@ -196,14 +196,14 @@ class CrowdsTest {
 
     @Test
     void longColumnsThatAreDerivedOnASampleEndNoServer() throws SQLException {
-        String query = IntStream.range(800, 860)
+        String query = IntStream.range(300, 420)
                 .mapToObj(length -> "length(max(rpad(id::text, " + length + ", 'a')))")
                 .collect(Collectors.joining("+", "SELECT ", " FROM docs"));
         Sql session = connect("minitable@100pct");
         session.run("SET minitable.max_staleness = '10min'");
 
         assertThat(session.rows(query))
-                .isEqualTo(Integer.toString(IntStream.range(800, 860).sum()));
+                .isEqualTo(Integer.toString(IntStream.range(300, 420).sum()));
     }
 
     private static String wideTable(String name, String type) {

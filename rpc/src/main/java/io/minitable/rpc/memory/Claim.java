@@ -9,6 +9,8 @@ public final class Claim implements AutoCloseable {
     /** Sizes are rounded down to this, so that most changes, and the smallest statements, do not touch the account. */
     private static final int STEP_BYTES = 4 << 10;
 
+    private static final int SHARE_LEFT = 4;
+
     private static final CompletableFuture<Boolean> GRANTED = CompletableFuture.completedFuture(true);
 
     final Use use;
@@ -26,6 +28,14 @@ public final class Claim implements AutoCloseable {
     /** Holds so many bytes in all, if there is room. Otherwise it keeps what it had. */
     public boolean tryResize(long totalBytes) {
         return rounded(totalBytes) == bytes || account.resize(this, rounded(totalBytes), true);
+    }
+
+    /** As {@link #tryResize}, for bytes that may lie idle for long. They leave a part of their use to work that is under way. */
+    public boolean tryResizeLeavingRoom(long totalBytes) {
+        return (use.isSmall(totalBytes)
+                        || rounded(totalBytes) <= bytes
+                        || account.hasRoom(use, totalBytes - bytes + account.limitBytes(use) / SHARE_LEFT))
+                && tryResize(totalBytes);
     }
 
     /** As {@link #tryResize}, but fails with 53200. */

@@ -75,6 +75,14 @@ class MemoryAccountTest {
     }
 
     @Test
+    void idleBytesLeaveRoomForWork() {
+        holding(Use.SPARE, 190 * MB);
+
+        assertThat(account.claim(Use.SPARE).tryResizeLeavingRoom(10 * MB)).isFalse();
+        assertThat(account.claim(Use.SPARE).tryResize(10 * MB)).isTrue();
+    }
+
+    @Test
     void theUsesShareOneTotal() {
         holding(Use.STATEMENTS, 256 * MB);
         Claim kept = holding(Use.KEPT, 256 * MB);

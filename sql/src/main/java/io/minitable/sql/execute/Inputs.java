@@ -38,6 +38,9 @@ final class Inputs implements AutoCloseable {
     /** What a cell takes on the heap once it is decoded. */
     private static final int HEAP_BYTES_FOR_A_CELL = 48;
 
+    /** A larger run's result may stay behind an idle cursor, and must not crowd out the runs of panels. */
+    private static final long PANEL_BYTES = 2 << 20;
+
     private final Claim claim;
     private final Map<String, Input> inputs = new LinkedHashMap<>();
 
@@ -109,7 +112,7 @@ final class Inputs implements AutoCloseable {
     /** Whether there is room for the chunks that are held, and for so many cells that are computed from them. */
     synchronized boolean makeRoom(long computedCells) {
         long bytes = Math.max(claimedBytes, heldBytes + computedCells * HEAP_BYTES_FOR_A_CELL);
-        if (!claim.tryResize(bytes)) {
+        if (!(bytes <= PANEL_BYTES ? claim.tryResize(bytes) : claim.tryResizeLeavingRoom(bytes))) {
             return false;
         }
         claimedBytes = bytes;

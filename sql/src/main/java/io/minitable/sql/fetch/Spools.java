@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** The space in which a gateway holds servers' answers until they are complete. */
 public final class Spools {
     private static final int AHEAD_SHARE = 8;
-    private static final int SHARE_LEFT = 4;
 
     /** Rows come back from the disk in pieces of this size, or of one row, so that a reader who pauses holds little. */
     static final int PIECE_BYTES = 32 << 10;
@@ -124,8 +123,7 @@ public final class Spools {
         private void add(InMemory rows, Supplier<List<? extends MessageLite>> pieces, Decoder decoder) {
             rowCount += rows.chunk.rowCount();
             if (onDisk.isEmpty()
-                    && leavesRoom(rows.heapBytes)
-                    && held.tryResize(heldBytes + rows.heapBytes)
+                    && held.tryResizeLeavingRoom(heldBytes + rows.heapBytes)
                     && reserve(memoryBytes, rows.limitedBytes, maxMemoryBytes)) {
                 heldBytes += rows.heapBytes;
                 inMemory.add(rows);
@@ -133,12 +131,6 @@ public final class Spools {
                 held.resize(heldBytes);
                 pieces.get().forEach(piece -> write(piece, decoder));
             }
-        }
-
-        /** A spool may lie unread for long, so it leaves some of the spare memory to work that is under way. */
-        private boolean leavesRoom(long moreBytes) {
-            return Use.SPARE.isSmall(heldBytes + moreBytes)
-                    || memory.hasRoom(Use.SPARE, moreBytes + memory.limitBytes(Use.SPARE) / SHARE_LEFT);
         }
 
         private void write(MessageLite piece, Decoder decoder) {
