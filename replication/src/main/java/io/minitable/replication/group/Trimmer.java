@@ -1,5 +1,7 @@
 package io.minitable.replication.group;
 
+import java.util.HashMap;
+import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogLimits;
@@ -12,12 +14,17 @@ import org.slf4j.LoggerFactory;
 /** Keeps the shared log within its bounds, without dropping an entry that a machine has not flushed. */
 final class Trimmer<R> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Trimmer.class);
+    private static final int SLOW_RELOCATION_TICKS = 400;
 
     private final Surroundings surroundings;
     private final Flusher<R> flusher;
     private final Collection<GroupLog> logs;
     private final Map<Long, Replica<R>> replicas;
     private final Runnable onRelocation;
+
+    /** When each group was lately relocated on a slow disk. */
+    private final Map<Long, Long> relocatedTicks = new HashMap<>();
+
     private int trimmedSegment;
     private boolean relocating;
 
@@ -101,11 +108,18 @@ final class Trimmer<R> {
         boolean isStuck = awaitsParent
                 ? isWorthMoving(log)
                 : oldIndex > log.commitIndex() && log.baseIndex() == log.commitIndex();
-        if (isStuck && !relocating) {
+        if (isStuck && !relocating && mayRelocate(log)) {
             relocating = true;
             onRelocation.run();
             log.relocate(this::relocated);
         }
+    }
+
+    /** Copies have to be synced anew before they count. On a slow disk they would be copied again before that, and never commit. */
+    private boolean mayRelocate(GroupLog log) {
+        Ticker ticker = surroundings.ticker();
+        relocatedTicks.values().removeIf(tick -> ticker.since(tick) > SLOW_RELOCATION_TICKS);
+        return !surroundings.sharedLog().isSlow() || relocatedTicks.putIfAbsent(log.groupId(), ticker.now()) == null;
     }
 
     /**
