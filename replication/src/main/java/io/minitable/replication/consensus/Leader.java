@@ -126,6 +126,12 @@ public final class Leader implements Role {
         return follower == null ? member.getId() == contacts.selfId : isAcknowledging(follower);
     }
 
+    /** Whether a member has synced the log up to an index. */
+    public boolean hasSynced(NodeRef member, long index) {
+        Progress follower = find(member.getId());
+        return (follower == null ? log.syncedIndex() : follower.matchedIndex) >= index;
+    }
+
     /** Whether another member has synced the whole log, on a disk that is not slow. */
     public boolean hasSyncedAllQuickly(NodeRef member) {
         Progress follower = find(member.getId());

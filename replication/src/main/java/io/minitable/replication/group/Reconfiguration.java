@@ -159,12 +159,15 @@ final class Reconfiguration {
                 : Optional.empty();
     }
 
-    /** Removes a voter only while all the rest work, so a silent one goes first. A leader hands over instead of leaving. */
+    /**
+     * Removes a voter only while all the rest work, so a silent one goes first. A leader hands over instead of leaving. A new voter
+     * has to have its promotion on disk: as a learner it could rejoin only with two others.
+     */
     private Optional<GroupMembers> removeVoter(GroupMembers members) {
         List<NodeRef> leavers = unwanted(members.getVotersList()).toList();
         for (NodeRef leaver : leavers) {
             GroupMembers rest = Members.without(members, leaver);
-            if (!isSelf(leaver) && rest.getVotersList().stream().allMatch(this::isWorking)) {
+            if (!isSelf(leaver) && rest.getVotersList().stream().allMatch(voter -> isWorking(voter) && leader.hasSynced(voter, members.getIndex()))) {
                 return Optional.of(rest);
             }
         }
