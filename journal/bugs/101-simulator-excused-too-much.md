@@ -9,6 +9,7 @@ that stayed broken passed as `refused`. All 10,000 seeds from 21,000,000 passed 
 
 - An excuse covers single writes: those to its keys that committed after its time, and began before it was given. Such a write may be missing, and all else is checked as usual, samples and ages too.
 - A force is excused by the text of its notice alone (`ForceNotice`). A listed loss excuses something only after a restore, and only if it is new.
+- A refused write may never be applied, even if the network has repeated requests.
 - Only a controller that a force has replaced may halt.
 - A cluster must become whole, unless every controller's disk was damaged and none has its state.
 - A listed loss is false after damage without a force, and after one tablet server went back alone.

@@ -30,7 +30,6 @@ public final class VirtualNetwork {
     private final Map<String, List<Runnable>> remembered = new TreeMap<>();
     private int rememberedForEachMethod;
     private long bytesPerSecond = Long.MAX_VALUE;
-    private boolean repeated;
     private boolean relays;
     private Conditions conditions = Conditions.HEALTHY;
     private Predicate<Packet> holdRule = _ -> false;
@@ -142,16 +141,10 @@ public final class VirtualNetwork {
 
     /** Delivers about half of the remembered requests again, as the stalest of retries. */
     public void repeatOldRequests() {
-        repeated = true;
         remembered
                 .values()
                 .forEach(requests ->
                         requests.stream().filter(_ -> random.nextBoolean()).forEach(Runnable::run));
-    }
-
-    /** Whether a packet was ever delivered twice, which a real connection never does. */
-    public boolean hasRepeated() {
-        return repeated;
     }
 
     /** Shows the observer every packet as it is sent. */
@@ -205,7 +198,6 @@ public final class VirtualNetwork {
         } else if (!cutLinks.contains(link) && !happens(conditions.lostShare)) {
             transmit(link, arrival);
             if (happens(conditions.repeatedShare)) {
-                repeated = true;
                 transmit(link, arrival);
             }
         }

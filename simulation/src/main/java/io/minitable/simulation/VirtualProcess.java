@@ -262,7 +262,9 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     private final class VirtualWorker implements Worker {
         private final String name;
         private final boolean ordered;
-        private long busyUntilNanos;
+
+        /** An ordered worker's tasks, of which the first has begun. Each gets its length then, so none stays slow after a fault. */
+        private final Queue<Runnable> line = new ArrayDeque<>();
 
         VirtualWorker(String name, boolean ordered) {
             this.name = name;
@@ -271,13 +273,21 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
         @Override
         public <T> CompletableFuture<T> call(Callable<T> task) {
-            long maxWorkNanos = maxWorkTime.apply(name).toNanos();
-            long waitNanos = ordered ? Math.max(0, busyUntilNanos - world.nowNanos()) : 0;
-            long startNanos = waitNanos + random().nextLong(maxWorkNanos / 2 + 1);
-            long endNanos = startNanos + random().nextLong(maxWorkNanos / 2 + 1);
-            busyUntilNanos = world.nowNanos() + endNanos;
-            CompletableFuture<T> outcome = new CompletableFuture<>();
             CompletableFuture<T> result = new CompletableFuture<>();
+            if (ordered) {
+                line.add(() -> begin(task, result));
+            }
+            if (line.size() <= 1) {
+                begin(task, result);
+            }
+            return result;
+        }
+
+        private <T> void begin(Callable<T> task, CompletableFuture<T> result) {
+            long maxWorkNanos = maxWorkTime.apply(name).toNanos();
+            long startNanos = random().nextLong(maxWorkNanos / 2 + 1);
+            long endNanos = startNanos + random().nextLong(maxWorkNanos / 2 + 1);
+            CompletableFuture<T> outcome = new CompletableFuture<>();
             unlessHung(startNanos, () -> {
                 onWorker = true;
                 try {
@@ -286,8 +296,13 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
                     outcome.completeExceptionally(thrown);
                 }
             });
-            unlessHung(endNanos, () -> outcome.whenComplete((value, thrown) -> Futures.settle(result, value, thrown)));
-            return result;
+            unlessHung(endNanos, () -> {
+                line.poll();
+                if (!line.isEmpty()) {
+                    line.element().run();
+                }
+                outcome.whenComplete((value, thrown) -> Futures.settle(result, value, thrown));
+            });
         }
 
         private void unlessHung(long delayNanos, Runnable step) {

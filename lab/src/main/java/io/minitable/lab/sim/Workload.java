@@ -150,9 +150,6 @@ public final class Workload {
 
     /** Checks the history so far. */
     public void check(Excuses excuses) {
-        if (world.network().hasRepeated()) {
-            history.doubtRefusals();
-        }
         history.check(excuses);
     }
 

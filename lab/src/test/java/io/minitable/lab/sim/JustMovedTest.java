@@ -22,7 +22,10 @@ class JustMovedTest {
         long changes = scene.count(CHANGES);
         var _ = scene.cluster
                 .control()
-                .moveTablet(scene.tablet(0).getRoute().getTabletId(), followers.getFirst().name(), target.name());
+                .moveTablet(
+                        scene.tablet(0).getRoute().getTabletId(),
+                        followers.getFirst().name(),
+                        target.name());
         scene.runUntil(() -> scene.count(CHANGES) == changes + 2);
         target.hangDisk(false);
         scene.world.runFor(Duration.ofMillis(500));

@@ -113,6 +113,7 @@ class SampleShardsTest {
         scene.cluster.await(
                 "two replicas on each server",
                 () -> scene.shards().size() == 4
+                        && scene.shards().stream().noneMatch(ShardDescriptor::getBuilding)
                         && Stream.of("s1", "s2", "s3", "s4")
                                 .allMatch(server -> scene.shards().stream()
                                                 .filter(shard -> names(shard.getReplicasList())

@@ -1,14 +1,14 @@
 package io.minitable.lab.sim;
 
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Every disk works, but slowly. */
 class SlowSyncsTest {
-    private final SampleScene scene =
-            new SampleScene(4, Map.of("replication.segment_bytes", "2kb", "replication.retained_log_bytes", "8kb"), "100%");
+    private final SampleScene scene = new SampleScene(
+            4, Map.of("replication.segment_bytes", "2kb", "replication.retained_log_bytes", "8kb"), "100%");
 
     @Test
     void writesCommitThoughTheLogTurnsOverWhileTheyAreSynced() {

@@ -167,7 +167,9 @@ final class Reconfiguration {
         List<NodeRef> leavers = unwanted(members.getVotersList()).toList();
         for (NodeRef leaver : leavers) {
             GroupMembers rest = Members.without(members, leaver);
-            if (!isSelf(leaver) && rest.getVotersList().stream().allMatch(voter -> isWorking(voter) && leader.hasSynced(voter, members.getIndex()))) {
+            if (!isSelf(leaver)
+                    && rest.getVotersList().stream()
+                            .allMatch(voter -> isWorking(voter) && leader.hasSynced(voter, members.getIndex()))) {
                 return Optional.of(rest);
             }
         }

@@ -1,12 +1,12 @@
 package io.minitable.replication.group;
 
-import java.util.HashMap;
 import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogLimits;
 import io.minitable.replication.log.SharedLog;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

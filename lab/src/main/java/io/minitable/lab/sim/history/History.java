@@ -103,15 +103,6 @@ public final class History {
         return recent(watermarks.getOrDefault(tableId, List.of()), random).map(WatermarkRead::watermark);
     }
 
-    /** For a network that repeats requests by itself: the client hears of one copy, and the other may have been applied. */
-    public void doubtRefusals() {
-        tables.values()
-                .forEach(keys -> keys.values()
-                        .forEach(key -> key.attempts.stream()
-                                .filter(attempt -> attempt.outcome == Attempt.Outcome.REFUSED)
-                                .forEach(attempt -> attempt.outcome = Attempt.Outcome.UNKNOWN)));
-    }
-
     /** Forgets all that was seen, but for the counts. No operation may be under way. */
     public void clear() {
         clearedWrites = acknowledgedWrites();
