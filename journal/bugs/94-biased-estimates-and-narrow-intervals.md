@@ -40,14 +40,15 @@ and over 10% of the answer is refused. A prototype drew 30,000 samples of 4 to 1
 | **half a standard error** | 4.1% | 4.7% |
 | one | 2.6% | 8.2% |
 
-An aggregate of the groups over a threshold is refused if at least four are within a standard error of it, and they are three quarters as many as pass. On `BiasTest`, the biased runs that were answered went from 29 to 25 of 879,
-and the safe ones that were refused from 24 to 28 of 912. The six other shapes were not run again.
+An aggregate of the groups over a threshold is refused if at least four are within a standard error of it, and they are three quarters as many as pass. On `BiasTest`, the biased runs that were answered went from 29 to 16 of 879,
+and the safe ones that were refused from 24 to 29 of 912. With seed 41 and 24 queries on each even or full shape, they went from 26 to 12 of 348, and from 87 to 105 of 1,380.
+Shares, windows and aggregates of the first few groups have the same checks. The six other shapes were not run again.
 
 **Cost.** One more pass over the groups at the gateway, for each such maximum or threshold.
 
-**Left.** A sum of the first few of near-equal groups, the largest of their averages, and a window's `max` have only the check of drift. The first was 19% too high in `BiasTest`, and answered in 5 runs of 12.
+**Left.** The largest of near-equal averages has only the check of drift, since an average's own value does not tell its noise.
 
-**Test.** `MisleadingEstimatesTest.theLargestAndSmallestOfEqualGroups` and `theNumberOfEqualGroupsOverABar`, of whose 8 cases 6 failed before. `theSumOfTheFirstOfEqualGroups` is expected to fail.
+**Test.** `MisleadingEstimatesTest.theLargestAndSmallestOfEqualGroups` and `theNumberOfEqualGroupsOverABar`, of whose 8 cases 6 failed before. `theFirstOfEqualGroups` and `theLargestOfEqualShares` hold the other forms. `theLargestOfEqualAverages` is expected to fail.
 
 ## Distinct counts: mended in part
 

@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -82,7 +83,27 @@ record CheckLimits(Scaling scaling) {
             Relation rest = limited(limit, ranked).relation();
             return ranked.with(new Filter(rest, Variant.unlessThin(Constant.TRUE, Constant.TRUE, Constant.TRUE)));
         }
-        return limited(limit, ThinGroups.doubted(ranked)).with(Shape.LEADING_GROUPS);
+        return limited(
+                        limit,
+                        ThinGroups.doubted(withRivalsTested(ranked, sort.keys().getFirst())))
+                .with(Shape.LEADING_GROUPS);
+    }
+
+    private Lineage withRivalsTested(Lineage ranked, SortKey order) {
+        Variable support = ranked.support();
+        Meaning size = ranked.meaningOf((Variable) order.value());
+        return support == null
+                        || scaling.rate().isWhole()
+                        || size.kind() != Kind.TOTAL
+                        || !Numbers.isNumber(order.value().type())
+                ? ranked
+                : ranked.with(Rivals.tested(
+                        ranked.relation(),
+                        new ScalarReader.Read(order.value(), size),
+                        order.descending(),
+                        List.of(),
+                        support,
+                        scaling));
     }
 
     /** Rows that each have the estimates of a group of their own are a top list of those groups. */

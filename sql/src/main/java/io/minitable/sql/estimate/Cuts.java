@@ -111,7 +111,7 @@ record Cuts(Scaling scaling, Lineage input) {
             return groups;
         }
         return testIn(condition, reader)
-                .filter(test -> test.kind() == Kind.TOTAL
+                .filter(test -> Rivals.hasKnownNoise(test.estimate.meaning())
                         && ORDERINGS.contains(test.operator)
                         && !test.asksForPresence()
                         && Numbers.isNumber(test.bar.scalar().type()))

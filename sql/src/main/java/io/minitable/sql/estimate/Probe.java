@@ -62,8 +62,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         WINNERS_FILLED,
         /** Few of the groups that pass a condition on an estimate are thin ones that do so by chance. */
         PASSING_FILLED,
-        /** The largest or the smallest total owes little to luck. */
-        WINNER_STANDS_OUT,
+        /** Under a test of stability, the largest or the smallest total owes little to luck. */
+        WINNER_STANDS_OUT_IF_TESTED,
         /** Under a test of stability, few groups are within their noise of a bar that picks among them. */
         CLEAR_OF_BAR_IF_TESTED,
         /** Groups that are made of the sampled key do not nearly all have one sampled key. */
@@ -157,7 +157,11 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             return relation;
         }
         if (probe.isPresent()
-                && Set.of(Test.FILLED_IF_TESTED, Test.NOT_EMPTY_IF_TESTED, Test.CLEAR_OF_BAR_IF_TESTED)
+                && Set.of(
+                                Test.FILLED_IF_TESTED,
+                                Test.NOT_EMPTY_IF_TESTED,
+                                Test.WINNER_STANDS_OUT_IF_TESTED,
+                                Test.CLEAR_OF_BAR_IF_TESTED)
                         .contains(probe.get().test)) {
             return pruned(probe.get().rows);
         }
@@ -191,7 +195,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case WINNERS_FILLED -> "few of the first groups are thin";
             case PASSING_FILLED -> "few of the groups that pass are thin";
             case SEVERAL_MATCHES -> "the groups are matched with several rows each";
-            case WINNER_STANDS_OUT -> "the first group leads by more than noise";
+            case WINNER_STANDS_OUT_IF_TESTED -> "the first group leads by more than noise";
             case CLEAR_OF_BAR_IF_TESTED -> "few groups are within noise of the threshold";
             case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
@@ -228,7 +232,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case WINNERS_FILLED -> Optional.of(Refusal.THIN_WINNERS).filter(_ -> ThinGroups.win(whole));
             case PASSING_FILLED -> Optional.of(Refusal.THIN_PASSERS).filter(_ -> ThinGroups.passByChance(whole));
             case SEVERAL_MATCHES -> Optional.of(Refusal.GROUPS_OUTSIDE_SAMPLE).filter(_ -> Lookups.findOneEach(whole));
-            case WINNER_STANDS_OUT -> Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole));
+            case WINNER_STANDS_OUT_IF_TESTED ->
+                Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole));
             case CLEAR_OF_BAR_IF_TESTED -> Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.crowdAtBar(whole));
             case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areShown(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));

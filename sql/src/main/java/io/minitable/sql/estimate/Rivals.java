@@ -6,19 +6,18 @@ import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.type.SqlType;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Doubts the largest or the smallest of groups' totals. Noise spreads the totals, so among near equals the luckiest wins, and by more
+ * Doubts the largest or the smallest of groups' totals or shares. Noise spreads the totals, so among near equals the luckiest wins, and by more
  * than any does on the source. The spread of the rivals, less their noise, tells by how much. In the same way it is luck that
  * lifts some of them over a bar.
  */
@@ -38,23 +37,23 @@ final class Rivals {
     /** So many groups have one total, which is negated if the smallest wins. */
     private record Tie(double groups, double total, double variance, double partition) {}
 
-    /**
-     * The groups, with a test that the winner in each partition owes little to luck.
-     *
-     * @param oneRow what a sampled row adds, if the total is a count
-     */
+    /** The groups, with a test for an aggregate of the first ones: that the winner in each partition owes little to luck. */
     static Relation tested(
             Relation groups,
-            Aggregate extreme,
+            Read size,
+            boolean isLargestFirst,
             List<Scalar> partition,
             Scalar support,
-            Meaning.@Nullable OneRow oneRow,
             Scaling scaling) {
-        Scalar total = extreme.arguments().getFirst();
-        Scalar signed = AddedAggregates.real(extreme.name().equals("max") ? "{0}" : "-{0}", total);
-        Scalar variance = varianceOf(total, support, oneRow, scaling);
+        if (groups instanceof Relation.Sort sort) {
+            return new Relation.Sort(
+                    tested(sort.input(), size, isLargestFirst, partition, support, scaling), sort.keys());
+        }
+        Scalar total = size.scalar();
+        Scalar signed = AddedAggregates.real(isLargestFirst ? "{0}" : "-{0}", total);
+        Scalar variance = varianceOf(size, support, scaling);
         return Probe.of(
-                        Probe.Test.WINNER_STANDS_OUT,
+                        Probe.Test.WINNER_STANDS_OUT_IF_TESTED,
                         groups,
                         Trees.append(partition, total),
                         List.of(Scalars.integer(1)),
@@ -62,8 +61,33 @@ final class Rivals {
                 .attached();
     }
 
+    /** Whether an estimate's own value tells its noise, as a total's and a share's do. */
+    static boolean hasKnownNoise(Meaning estimate) {
+        return estimate.kind() == Meaning.Kind.TOTAL || wholeOf(estimate).isPresent();
+    }
+
+    /** What a share comes to if all the rows count for it: 1, or 100 for a percentage. */
+    private static OptionalDouble wholeOf(Meaning share) {
+        Absence absence =
+                share.kind() == Meaning.Kind.STATISTIC && share.lean() == Lean.CHANCE ? share.whenAbsent() : null;
+        return absence == null || absence.edges().stream().noneMatch(edge -> edge.without() == 0)
+                ? OptionalDouble.empty()
+                : absence.edges().stream()
+                        .mapToDouble(Absence.Edge::without)
+                        .filter(edge -> edge > 0)
+                        .max();
+    }
+
     /** A sum varies at least as much as if its rows were all alike. */
-    private static Scalar varianceOf(Scalar total, Scalar support, Meaning.@Nullable OneRow oneRow, Scaling scaling) {
+    private static Scalar varianceOf(Read size, Scalar support, Scaling scaling) {
+        OptionalDouble whole = wholeOf(size.meaning());
+        if (whole.isPresent()) {
+            return AddedAggregates.real(
+                    "{0} * ({1} - {0}) / {2} * (1 - {3})",
+                    size.scalar(), Numbers.real(whole.getAsDouble()), support, scaling.fraction());
+        }
+        Scalar total = size.scalar();
+        Meaning.OneRow oneRow = size.meaning().oneRow();
         Scalar ofRow =
                 oneRow == null ? AddedAggregates.real("{0} / {1}", total, support) : Numbers.real(oneRow.onSample());
         return AddedAggregates.real("abs({0} * {1}) * (1 - {2})", total, ofRow, scaling.fraction());
@@ -72,7 +96,7 @@ final class Rivals {
     /** The groups, with a test for an aggregate of those that a bar picks: that they do not crowd within their noise of it. */
     static Relation testedAtBar(Relation groups, Read total, Scalar bar, Scalar support, Scaling scaling) {
         Scalar gap = AddedAggregates.real("{0} - {1}", total.scalar(), bar);
-        Scalar variance = varianceOf(total.scalar(), support, total.meaning().oneRow(), scaling);
+        Scalar variance = varianceOf(total, support, scaling);
         List<Scalar> counts = Stream.of("{0} * {0} < {1}", "{0} >= 0")
                 .<Scalar>map(test ->
                         new Scalar.Raw("CAST(" + test + " AS INTEGER)", List.of(gap, variance), SqlType.INTEGER))

@@ -47,8 +47,6 @@ final class ScaleAggregates {
     /** The results that a probe would compare, and whether each is a total. */
     private final Map<Variable, Boolean> compared = new LinkedHashMap<>();
 
-    private final List<Aggregate> extremesOfTotals = new ArrayList<>();
-
     private boolean dependsOnGrouping;
     private boolean picksGroups;
     private boolean hasEstimatedKey;
@@ -96,8 +94,7 @@ final class ScaleAggregates {
                         ? addSampledKeys(results, ofRows)
                         : null;
         Variable support = isCountable ? addSupport(results) : null;
-        Relation rows =
-                Cuts.withBarsTested(withRivalsTested(doubted(ofRows.rows()), keys), aggregation.scalars(), reader);
+        Relation rows = withRivalsTested(doubted(ofRows.rows()), aggregation);
         Relation relation = aggregates.over(rows, keys, aggregation.groupingSets(), results);
         if (dependsOnGrouping && input.shape() == Shape.GROUPS) {
             scaling.note(Caveat.RARE_GROUPS);
@@ -199,9 +196,6 @@ final class ScaleAggregates {
             dependsOnGrouping = true;
             picksGroups |= ofGroups.picks(written);
             weighsGroupsAlike |= ofGroups.weighsGroupsAlike(written);
-            if (!isOfRows && ofGroups.isExtremeOfTotals(written)) {
-                extremesOfTotals.add(aggregate);
-            }
             aggregate = (Aggregate) ThinGroups.doubtedForEachRow(aggregate, scaling);
             aggregate = isOfRows ? aggregate : ofGroups.withAbsenceDoubted(aggregate);
         }
@@ -315,18 +309,13 @@ final class ScaleAggregates {
                 : groups.relation();
     }
 
-    private Relation withRivalsTested(Relation groups, List<Binding> keys) {
-        Variable support = input.support();
-        if (support == null || scaling.rate().isWhole()) {
-            return groups;
-        }
+    private Relation withRivalsTested(Relation groups, Aggregation aggregation) {
+        List<Scalar> keys = aggregation.keys().stream().map(Binding::value).toList();
         Relation tested = groups;
-        for (Aggregate extreme : extremesOfTotals) {
-            Meaning total = reader.read(extreme.arguments().getFirst()).meaning();
-            tested = Rivals.tested(
-                    tested, extreme, keys.stream().map(Binding::value).toList(), support, total.oneRow(), scaling);
+        for (Binding result : aggregation.aggregates()) {
+            tested = ofGroups.withRivalsTested(tested, (Aggregate) result.value(), keys);
         }
-        return tested;
+        return Cuts.withBarsTested(tested, aggregation.scalars(), reader);
     }
 
     /** Leading groups that are only broken down further are still a listing of them, which needs no probe. */

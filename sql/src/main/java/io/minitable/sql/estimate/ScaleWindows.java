@@ -105,8 +105,14 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
             return input.relation();
         }
         scaling.note(Caveat.RARE_GROUPS);
-        return ThinGroups.doubtedForEachRow(
+        Relation groups = ThinGroups.doubtedForEachRow(
                 (input.shape().isGroups() ? ThinGroups.doubted(input) : input).relation(), scaling);
+        for (Window window : windows) {
+            groups = aggregatesAll(window)
+                    ? new GroupAggregates(reader).withRivalsTested(groups, window.function(), window.partition())
+                    : groups;
+        }
+        return groups;
     }
 
     /** The partitions of sampled rows are groups, and rows are matched with them as in a join. */

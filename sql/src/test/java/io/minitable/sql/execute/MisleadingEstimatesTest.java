@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.testing.KnownBug;
@@ -67,13 +69,32 @@ class MisleadingEstimatesTest {
     }
 
     @Test
-    @KnownBug(value = "noise lifts the first few of nearly equal groups", failsWith = "first groups")
-    void theSumOfTheFirstOfEqualGroups() {
+    void theFirstOfEqualGroups() {
+        String first = "SELECT count(*) n FROM numbers GROUP BY copy % 22 ORDER BY 1 DESC LIMIT ";
+        assertNearOrRefused("first group", first + 1, "10%", 10);
+        assertNearOrRefused("window", "SELECT max(count(*)) OVER () FROM numbers GROUP BY copy % 22", "10%", 10);
+        assertNearOrRefused("first groups", "SELECT sum(n) FROM (" + first + "2) t", "10%", 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"avg((copy % 101 < 10)::int)", "100.0 * count(*) FILTER (WHERE copy % 101 < 10) / count(*)"})
+    void theLargestOfEqualShares(String share) {
         assertNearOrRefused(
-                "first groups",
-                "SELECT sum(n) FROM (SELECT count(*) n FROM numbers GROUP BY copy % 22 ORDER BY 1 DESC LIMIT 2) t",
+                "largest share",
+                "SELECT max(a) FROM (SELECT " + share + " a FROM numbers GROUP BY copy % 20) t",
                 "10%",
-                10);
+                15);
+    }
+
+    @Test
+    @KnownBug(value = "noise lifts the largest of nearly equal averages", failsWith = "largest average")
+    void theLargestOfEqualAverages() {
+        assertNearOrRefused(
+                "largest average",
+                "SELECT max(a) FROM (SELECT avg(CASE WHEN copy % 101 < 10 THEN 1000 ELSE 2 END) a FROM numbers GROUP BY copy % 20) t",
+                "10%",
+                15);
     }
 
     @Test
@@ -92,6 +113,21 @@ class MisleadingEstimatesTest {
     void aThinGroupHasNoMoreValuesThanItsTable(String value) {
         String sql = "SELECT count(DISTINCT %s) FROM numbers GROUP BY copy / 300 ORDER BY 1 DESC".formatted(value);
         assertThat(first(sql, "1%")).isEqualTo(first(sql, null));
+    }
+
+    @Test
+    @KnownBug(value = "a group's label says that a row is missing", failsWith = "a group's label")
+    void aLabelOfAGroupsMaximum() {
+        int unsampled = IntStream.range(0, ROWS)
+                .filter(id -> !Rate.parse("1%").hashes().contains(Key.of(id).hash()))
+                .findFirst()
+                .orElseThrow();
+        assertNearOrRefused(
+                "a group's label",
+                "SELECT CASE WHEN max(CASE WHEN copy = %d THEN 500 ELSE 200 END) >= 500 THEN 1 ELSE 2 END FROM numbers GROUP BY copy < 0"
+                        .formatted(unsampled),
+                "1%",
+                0);
     }
 
     @Test
