@@ -10,8 +10,11 @@
 
 A server that has not heard the controllers since it started has no catalog, so `salvage` then takes the columns from the one in its folder. A replica that its group has removed stays in the store until then, so a crash only brings it back.
 
+A replica that was replaced by a snapshot or absorbed still did not wait, so a crash in those 3 s lost its rows. It now compares its lineage with its replacement's, which needs no controllers. If it has writes after a fork, the snapshot or the merge waits until they are in a file.
+
 **Cost.** A removal waits for one call to the controllers, or for 3 s and the file. While they are away, each replica that leaves a server or is replaced by a snapshot is written out once, compressed.
 
-**Left.** A replica that is replaced by a snapshot or absorbed does not wait, so a crash in those 3 s, or while its file is written, still loses its rows. The loss is listed.
+**Left.** Only what a replica has applied counts. After a crash its last entries may be in its log alone, where nothing tells an acknowledged write from a deposed leader's leftover, so they are neither kept nor listed.
+A replica that is over 64 branches behind cannot be compared, and waits in memory as before.
 
-**Test.** `ForceLossesTest`.
+**Test.** `ForceLossesTest`, and `ReplacedLastCopyTest` for a snapshot. The merge has no test: in every staging the server's replica of the left tablet had parted too, and never reached the merge.

@@ -6,6 +6,6 @@
 
 **Cost.** Until then timestamps are behind the date by the length of the outage. Ages stay right.
 
-**Left.** A group of one, as after a force while the others are down, has no other date and uses its own.
+**Left.** A group of one, as after a force while the others are down, has no other date and uses its own. Starting from its ceiling was considered, and lost: only the date takes a forced controller past the ids and timestamps that it has forgotten, if the other nodes have restarted too.
 
 **Test.** `RestartedControllersTest.aLeaderThatHearsNoOtherDateDoesNotSetTheClockByItsOwn`.

@@ -8,6 +8,8 @@ import io.minitable.protocol.HistoryReportReply;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.Recollection;
+import io.minitable.protocol.TabletRecord;
+import io.minitable.protocol.TabletSnapshotHeader;
 import io.minitable.protocol.WitnessedKeys;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -16,9 +18,11 @@ import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.MergedLineages;
+import io.minitable.rpc.history.Parting;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.StoredRecollections;
+import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.storage.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,6 +80,11 @@ public final class Recollections {
     /** The lineages with which replicas have been copied aside, by tablet. */
     private final Map<Long, Lineage> copied = new HashMap<>();
 
+    /** The latest file of each tablet's rows that was begun so that another history can replace it. */
+    private final Map<Long, Rescue> rescues = new HashMap<>();
+
+    private record Rescue(long unchangedSince, CompletableFuture<Void> filed) {}
+
     private static final class Destroyed {
         final Recollection recollection;
 
@@ -125,6 +134,7 @@ public final class Recollections {
         }
         replicas.beforeRetiring(this::remember);
         replicas.releaseWith(this::release);
+        replicas.rescueWith(this::rescue);
         abandonments.onLoss(this::rememberLosses);
         repeat(INTERVAL, this::tellOfTheDestroyed);
         repeat(LEADERLESS_INTERVAL, this::tellOfTheLeaderless);
@@ -144,7 +154,41 @@ public final class Recollections {
         return destroyed.dropped.thenCompose(_ -> stopping ? new CompletableFuture<>() : Futures.done());
     }
 
+    /** A replica that has gone another way than its replacement may have the last copy, so it stays until that is in a file. */
+    private CompletableFuture<Void> rescue(Replica replica, TabletSnapshotHeader replacement) {
+        TabletRecord record = replacement.getRecord();
+        long unchangedSince = replica.tablet().unchangedSince();
+        boolean hasMore = Parting.of(
+                        replica.range(),
+                        replica.lineage(),
+                        Messages.range(record.getKeys()),
+                        Tablet.lineage(record, replacement.getProgress().getLast()))
+                .stream()
+                .anyMatch(parting -> parting.isFork() && parting.time().orElseThrow() < unchangedSince);
+        if (!hasMore
+                || !isWorthTelling(replica)
+                || keeper.store().isCorrupt()
+                || replica.lineage().equals(copied.get(replica.id()))) {
+            return Futures.done();
+        }
+        Rescue earlier = rescues.get(replica.id());
+        if (earlier != null && earlier.unchangedSince == unchangedSince) {
+            return earlier.filed;
+        }
+        FrozenTablet rows = replica.tablet().freeze();
+        CompletableFuture<Void> filed = abandonments
+                .copyAside(rows, Abandonments.fileName(rows, ""), GONE_BACK, cluster.catalog())
+                .whenComplete((_, _) -> rows.close())
+                .exceptionallyCompose(failure -> {
+                    keeper.warn("Setting aside the rows of tablet " + replica.id(), failure);
+                    return environment.loop().after(PATIENCE).thenRun(() -> rescues.remove(replica.id()));
+                });
+        rescues.put(replica.id(), new Rescue(unchangedSince, filed));
+        return filed;
+    }
+
     private void remember(Replica replica) {
+        Rescue rescue = rescues.remove(replica.id());
         if (releasedIds.remove(replica.id())) {
             return;
         }
@@ -152,8 +196,11 @@ public final class Recollections {
         if (isCopied || !isWorthTelling(replica) || replicas.isFenced(replica.id()) || waiting.size() >= MAX_WAITING) {
             return;
         }
-        if (keeper.store().isCorrupt()) {
-            waiting.add(new Destroyed(recollect(replica), null));
+        if (keeper.store().isCorrupt()
+                || (rescue != null
+                        && rescue.filed.isDone()
+                        && rescue.unchangedSince == replica.tablet().unchangedSince())) {
+            store(new Destroyed(recollect(replica), null));
             return;
         }
         FrozenTablet rows = replica.tablet().freeze();

@@ -74,6 +74,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final List<Runnable> changeListeners = new ArrayList<>();
     private Consumer<Replica> retirementListener = _ -> {};
     private Function<Replica, CompletableFuture<Void>> releaser = _ -> Futures.done();
+    private BiFunction<Replica, TabletSnapshotHeader, CompletableFuture<Void>> rescuer = (_, _) -> Futures.done();
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
         this.environment = environment;
@@ -107,6 +108,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         releaser = consent;
     }
 
+    /** Names who keeps what a replica has and its replacement lacks. Its future is complete at once if the replica may go. */
+    void rescueWith(BiFunction<Replica, TabletSnapshotHeader, CompletableFuture<Void>> keeperOfRows) {
+        rescuer = keeperOfRows;
+    }
+
     /** Names who takes the replicas of absorbed keys off this node. Call it before any group has had a turn. */
     void makeRoomWith(BiFunction<Replica, Absorption, CompletableFuture<Void>> maker) {
         roomMaker = maker;
@@ -119,7 +125,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
                 .filter(record -> Messages.range(record.getKeys()).overlaps(right.keys()))
                 .toList()
                 .forEach(record -> destroy(record.getTabletId()));
-        return roomMaker.apply(left, right);
+        return overlapping(left.tableId(), right.keys())
+                .map(other -> rescuer.apply(other, right.header()))
+                .filter(rescue -> !rescue.isDone())
+                .findFirst()
+                .orElseGet(() -> roomMaker.apply(left, right));
     }
 
     void changed() {
@@ -299,9 +309,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     public Optional<SnapshotSink<List<WriteResult>>> receive(long groupId, ByteString headerBytes) {
         TabletSnapshotHeader header = Formats.parse(TabletSnapshotHeader.parser(), headerBytes);
         TabletRecord record = header.getRecord();
+        Replica replaced = byId.get(groupId);
         if (!keeper.canWrite()
                 || keeper.isDiskFull()
-                || overlapsAnother(groupId, record.getTableId(), Messages.range(record.getKeys()))) {
+                || overlapsAnother(groupId, record.getTableId(), Messages.range(record.getKeys()))
+                || (replaced != null && !rescuer.apply(replaced, header).isDone())) {
             return Optional.empty();
         }
         destroy(groupId);

@@ -72,6 +72,10 @@ public final class Absorption {
         return Math.min(progress.getUnchangedSince(), right.getLogFrom());
     }
 
+    public TabletSnapshotHeader header() {
+        return state.getHeader();
+    }
+
     TabletProgress progress() {
         return progress;
     }

@@ -415,7 +415,7 @@ public final class Tablet {
         return Lineages.idleUntil(lineage(record, last), last());
     }
 
-    static Lineage lineage(TabletRecord record, long last) {
+    public static Lineage lineage(TabletRecord record, long last) {
         Lineage own = Lineages.of(record.getBranchesList(), last);
         return record.getInheritedCount() == 0
                 ? own

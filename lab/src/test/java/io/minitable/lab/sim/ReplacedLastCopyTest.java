@@ -1,0 +1,74 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Key;
+import io.minitable.protocol.HistoryReport;
+import io.minitable.protocol.NodeRole;
+import io.minitable.tablet.api.LocalTablet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The one replica with a lost write gives way to the history that went on, while the controllers say nothing. */
+class ReplacedLastCopyTest {
+    private static final long KEY = 40;
+
+    private final SampleScene scene = new SampleScene(
+            1,
+            Map.of(
+                    "controller.repair_after", "1h",
+                    "replication.segment_bytes", "16kB",
+                    "replication.retained_log_bytes", "32kB",
+                    "replication.max_log_bytes", "64kB"),
+            "100%");
+    private final long tableId = scene.table().id();
+    private final SimulatedNode holder = scene.replicas(KEY).getLast();
+
+    @Test
+    void itsRowsAreInAFileBeforeASnapshotReplacesIt() {
+        SimulatedNode.Backup later = loseAWrite();
+        for (int write = 0; write < 1_000; write++) {
+            scene.put(1);
+        }
+
+        returnWith(later);
+
+        assertThat(holder.disks().aside()).isNotEmpty();
+        scene.stopHolding();
+        scene.cluster.await("the loss", () -> !scene.cluster.lostWrites().isEmpty());
+        scene.cluster.await("whole tablets", () -> Simulation.isWhole(scene.cluster));
+    }
+
+    /** Leaves the holder down, and gives the disk on which it has the write. */
+    private SimulatedNode.Backup loseAWrite() {
+        scene.runSeconds(2);
+        Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
+        scene.cluster.nodes().stream()
+                .filter(node -> node.role() != NodeRole.GATEWAY)
+                .forEach(node -> backups.put(node, node.backUp()));
+        scene.put(KEY);
+        scene.runSeconds(1);
+        holder.stop();
+        SimulatedNode.Backup later = holder.backUp();
+        backups.keySet().forEach(SimulatedNode::crash);
+        backups.forEach(SimulatedNode::restore);
+        scene.runSeconds(10);
+        holder.stop();
+        return later;
+    }
+
+    /** Stops at the event that destroys the old replica. */
+    private void returnWith(SimulatedNode.Backup later) {
+        scene.network.hold(packet ->
+                packet.message() instanceof HistoryReport && packet.from().equals(holder.name()));
+        holder.restore(later);
+        scene.runUntil(() -> held() != null);
+        LocalTablet old = held();
+        scene.runUntil(() -> !old.equals(held()));
+    }
+
+    private LocalTablet held() {
+        return holder.tabletServer().tablets().find(tableId, Key.of(KEY));
+    }
+}
