@@ -116,8 +116,10 @@ public final class ControlClient {
     }
 
     public CompletableFuture<String> finishRestore(FinishRestore restore) {
-        return change(
-                CatalogChange.newBuilder().setFinishRestore(restore.toBuilder().setCountsOnce(true)));
+        FinishRestore.Builder finish = restore.toBuilder().setCountsOnce(true);
+        // Above the staged table's 0, so controllers that go back to that one take the rates from a node's catalog.
+        finish.getDefinitionsBuilder().getTablesBuilderList().forEach(table -> table.setSamplesVersion(1));
+        return change(CatalogChange.newBuilder().setFinishRestore(finish));
     }
 
     /** Fails with 42P01 if there is no such table, as do all the calls that name one. */
