@@ -61,6 +61,7 @@ public final class Proposer {
     private final StoreKeeper keeper;
     private final Replica replica;
     private final ReadAhead readAhead;
+    private final CountedTime counted;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
 
     /** The floor of each entry in flight, oldest first. */
@@ -82,6 +83,7 @@ public final class Proposer {
         this.keeper = keeper;
         this.replica = replica;
         this.readAhead = new ReadAhead(replica.tablet(), keeper.loader());
+        this.counted = new CountedTime(loop);
     }
 
     static WriteResult outcomeUnknown(String cause) {
@@ -133,6 +135,7 @@ public final class Proposer {
     private CompletableFuture<List<WriteResult>> propose(TabletCommand.Builder command) {
         wake();
         Overrun.stamp(command.setFormatVersion(Formats.VERSION), time.read());
+        counted.hold(command);
         // In a merge, the ways of both halves end where the next branch begins.
         if (branchId == 0 || jumpsAtBranch != time.jumps() || command.hasAbsorb()) {
             branchId = random.nextLong() | 1;
@@ -260,6 +263,7 @@ public final class Proposer {
             bytes += packed.getLast().request().getSerializedSize();
         }
         CompletableFuture<List<WriteResult>> commit = propose(command);
+        long answerNanos = counted.answerNanos();
         if (bytes < LARGE_BYTES) {
             turns.time(commit);
         }
@@ -270,7 +274,8 @@ public final class Proposer {
                 if (result instanceof WriteResult.LeftOut) {
                     leftOut.add(packed.get(i));
                 } else {
-                    packed.get(i).result().complete(result);
+                    CompletableFuture<WriteResult> answer = packed.get(i).result();
+                    counted.at(answerNanos, () -> answer.complete(result));
                 }
             }
             leftOut.reversed().forEach(waiting::addFirst);

@@ -18,7 +18,7 @@ import java.time.Duration;
  * keeps ages right. The waits, refusals and leaps here only keep watermarks moving.
  */
 public final class Overrun {
-    /** The requests of one entry take a microsecond each, which is less than it takes to commit them. */
+    /** No entry commits in less. One whose mutations may count further has its answers held for as long. */
     private static final long COUNTING_MICROS = 1_000;
 
     private static final long AFTER_BREAK_MICROS = 30 * Micros.PER_SECOND;
@@ -40,7 +40,8 @@ public final class Overrun {
 
     /** The era after an entry that took the tablet from one time to the other. */
     static ClockEra eraAfter(ClockEra era, TabletCommand entry, long from, long to) {
-        boolean ahead = to - entry.getProposedTimestamp() - COUNTING_MICROS > entry.getClockErrorMicros();
+        long lead = to - entry.getProposedTimestamp() - entry.getHeldMicros();
+        boolean ahead = lead - COUNTING_MICROS > entry.getClockErrorMicros();
         return ahead || entry.getClockEra() != era.getId()
                 ? ClockEra.newBuilder()
                         .setId(entry.getClockEra())
