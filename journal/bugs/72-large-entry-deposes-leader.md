@@ -12,6 +12,6 @@
 
 **Cost.** About seven tiny messages a second to a peer, only while batches of over 256 kB are on their way.
 
-**Left.** A replica that has not joined must fetch an entry within 5 s. By arithmetic the largest so needs about 25 Mbit/s.
+**Left.** A replica that has not joined must [fetch](repeats-filled-slow-links.md) an entry within a minute. By arithmetic the largest so needs about 2 Mbit/s.
 
 **Test.** `SlowAndHungTest.anEntryThatTakesSecondsToArriveDeposesNobody`. The virtual network now has a limit on bandwidth for it.

@@ -1,7 +1,9 @@
 package io.minitable.control.leader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.Collections;
 import io.minitable.control.placement.MergePolicy;
 import io.minitable.control.placement.Server;
 import io.minitable.control.state.Restores;
@@ -41,6 +43,12 @@ import org.slf4j.LoggerFactory;
 final class TabletMerges {
     private static final Logger LOG = LoggerFactory.getLogger(TabletMerges.class);
     private static final int MAX_AT_ONCE = 64;
+
+    /** A merge's rows go in one fetch and one entry while its keys wait, so no more begin on servers that have this much to move. */
+    private static final long CROWDING_BYTES = 2 << 20;
+
+    /** A merge of up to this size waits for no other. */
+    private static final long SLIGHT_BYTES = 64 << 10;
 
     /** A merge that has not frozen its tablet by then is given up. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -87,7 +95,8 @@ final class TabletMerges {
                     .filter(left -> isSlightWith(tablets.status(left.getTabletId()), status))
                     .filter(left -> changes.isIdle(left)
                             && changes.isIdle(right)
-                            && obstacle(left, right).isEmpty())
+                            && obstacle(left, right).isEmpty()
+                            && !isCrowded(left, right))
                     .ifPresent(_ -> begin(right, "size"));
         }
     }
@@ -131,6 +140,9 @@ final class TabletMerges {
             if (obstacle.isPresent()) {
                 return Operation.waiting(obstacle.get());
             }
+            if (isCrowded(left.get(), right)) {
+                return Operation.waiting("other merges are under way on the servers of tablet " + right.getTabletId());
+            }
             unfinished.add(request);
             begin(right, "operator");
         }
@@ -154,8 +166,7 @@ final class TabletMerges {
 
     private void requireRoom(TabletDescriptor left, List<TabletDescriptor> rest) {
         long bytes = Stream.concat(Stream.of(left), rest.stream())
-                .mapToLong(
-                        tablet -> tablets.status(tablet.getTabletId()).report().getBytes())
+                .mapToLong(this::bytesOf)
                 .sum();
         if (bytes > term.settings().splits().maxBytes()) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
@@ -183,6 +194,41 @@ final class TabletMerges {
                                 .anyMatch(voter -> nodes.room(voter.getId()) == Server.Room.NONE))
                 .findFirst()
                 .map(tablet -> "tablet " + tablet.getTabletId() + " is not ready " + tablets.troubles(tablet));
+    }
+
+    private boolean isCrowded(TabletDescriptor left, TabletDescriptor right) {
+        if (bytesOf(right) <= SLIGHT_BYTES) {
+            return false;
+        }
+        Set<Long> serverIds = serverIds(left, right);
+        return underWay.keySet().stream()
+                        .flatMap(id -> term.directory().tablet(id).stream())
+                        .map(TabletEntry::getTablet)
+                        .filter(other -> !Collections.disjoint(serverIds, busyServerIds(other)))
+                        .mapToLong(this::bytesOf)
+                        .sum()
+                >= CROWDING_BYTES;
+    }
+
+    /** The servers that the merge of this tablet keeps busy. One that waits for a lost tablet moves nothing. */
+    private Set<Long> busyServerIds(TabletDescriptor right) {
+        return term.directory()
+                .table(right.getTableId())
+                .flatMap(table -> table.leftOf(right))
+                .filter(left -> tablets.leader(left).isPresent()
+                        && tablets.leader(right).isPresent())
+                .map(left -> serverIds(left, right))
+                .orElse(Set.of());
+    }
+
+    private static Set<Long> serverIds(TabletDescriptor left, TabletDescriptor right) {
+        return Stream.concat(left.getVotersList().stream(), right.getVotersList().stream())
+                .map(NodeRef::getId)
+                .collect(toSet());
+    }
+
+    private long bytesOf(TabletDescriptor tablet) {
+        return tablets.status(tablet.getTabletId()).report().getBytes();
     }
 
     private void begin(TabletDescriptor right, String reason) {

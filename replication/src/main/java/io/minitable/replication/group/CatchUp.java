@@ -1,5 +1,6 @@
 package io.minitable.replication.group;
 
+import io.minitable.rpc.Patience;
 import io.minitable.protocol.FetchEntriesRequest;
 import io.minitable.protocol.FetchEntriesResponse;
 import io.minitable.protocol.GroupEntry;
@@ -45,6 +46,7 @@ final class CatchUp<R> {
     private final GroupLog log;
     private final Surroundings surroundings;
     private final Ticker ticker;
+    private final Patience fetches;
 
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
 
@@ -74,6 +76,7 @@ final class CatchUp<R> {
         this.log = log;
         this.surroundings = host.surroundings;
         this.ticker = surroundings.ticker();
+        this.fetches = new Patience(surroundings.environment().loop(), FETCH_TIMEOUT);
 
         this.ledTick = ticker.now();
         this.signOfLifeTick = ledTick;
@@ -374,10 +377,7 @@ final class CatchUp<R> {
                 .setReaderEnd(log.end().stored())
                 .build();
         host.haltOnFailure(
-                surroundings
-                        .environment()
-                        .rpc()
-                        .call(source.node().getAddress(), host.methods.fetchEntries(), request, FETCH_TIMEOUT)
+                fetches.call(timeout -> surroundings.environment().rpc().call(source.node().getAddress(), host.methods.fetchEntries(), request, timeout))
                         .whenComplete((_, _) -> fetching = false)
                         .exceptionally(_ -> FetchEntriesResponse.getDefaultInstance())
                         .thenAccept(response -> fetched(source, response)),

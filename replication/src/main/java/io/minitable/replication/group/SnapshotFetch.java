@@ -2,6 +2,7 @@ package io.minitable.replication.group;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.rpc.Patience;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupSnapshotRequest;
@@ -27,6 +28,7 @@ final class SnapshotFetch<R> {
     private final Host<R> host;
     private final Replica<R> replica;
     private final NodeRef source;
+    private final Patience patience;
     private final GroupSnapshotRequest request;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -34,6 +36,7 @@ final class SnapshotFetch<R> {
         this.host = host;
         this.replica = replica;
         this.source = source;
+        this.patience = new Patience(host.surroundings.environment().loop(), TIMEOUT);
         this.request = GroupSnapshotRequest.newBuilder()
                 .setGroupId(replica.id())
                 .setSourceId(source.getId())
@@ -113,14 +116,14 @@ final class SnapshotFetch<R> {
     }
 
     private CompletableFuture<GroupSnapshotResponse> call(long sequence, int attempts) {
-        return host.surroundings
+        return patience.call(timeout -> host.surroundings
                 .environment()
                 .rpc()
                 .call(
                         source.getAddress(),
                         host.methods.snapshot(),
                         request.toBuilder().setSequence(sequence).build(),
-                        TIMEOUT)
+                        timeout))
                 .exceptionallyCompose(
                         failure -> attempts > 1 && MinitableException.from(failure) instanceof NoAnswerException
                                 ? call(sequence, attempts - 1)

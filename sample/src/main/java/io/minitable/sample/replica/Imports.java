@@ -1,5 +1,6 @@
 package io.minitable.sample.replica;
 
+import io.minitable.rpc.Patience;
 import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.BandDescriptor;
@@ -38,6 +39,7 @@ final class Imports {
     private static final Duration REST = Duration.ofMinutes(1);
 
     private final Environment environment;
+    private final Patience patience;
     private final ReplicaCopy.Tools tools;
     private final Set<Long> restingShardIds = new HashSet<>();
     private final Queue<CompletableFuture<Void>> waitingReads = new ArrayDeque<>();
@@ -46,6 +48,7 @@ final class Imports {
     Imports(Environment environment, ShardStorage storage, SampleMeters meters) {
         Worker worker = environment.newBackgroundWorker("sample-import", THREADS);
         this.environment = environment;
+        this.patience = new Patience(environment.loop(), READ_TIMEOUT);
         this.tools = new ReplicaCopy.Tools(environment.rpc(), storage, worker, meters, this::read);
     }
 
@@ -89,9 +92,7 @@ final class Imports {
     }
 
     private CompletableFuture<ByteString> read(NodeRef donor, ReadExportRequest request, int attempts) {
-        return environment
-                .rpc()
-                .call(donor.getAddress(), CopyMethods.READ, request, READ_TIMEOUT)
+        return patience.call(timeout -> environment.rpc().call(donor.getAddress(), CopyMethods.READ, request, timeout))
                 .thenApply(ReadExportReply::getPiece)
                 .exceptionallyCompose(failure -> attempts > 1 && failure.getCause() instanceof NoAnswerException
                         ? read(donor, request, attempts - 1)

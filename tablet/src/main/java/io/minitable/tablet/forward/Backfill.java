@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.rpc.Patience;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
@@ -57,6 +58,7 @@ final class Backfill {
     private final ForwardContext.Traffic traffic;
     private final Counter rowsRead;
     private final ChunkSize chunkSize;
+    private final Patience calls;
 
     /** The feeds that lacked rows at the last tick. */
     private final NavigableMap<Scan, List<Target>> wanted =
@@ -86,6 +88,7 @@ final class Backfill {
         this.peers = peers;
         this.throttle = throttle;
         this.chunkSize = new ChunkSize(context.messageBytes());
+        this.calls = new Patience(loop, TIMEOUT);
         this.traffic = context.traffic("snapshot");
         this.rowsRead = context.counter("rows.read", "Stored rows that were read", "snapshot");
     }
@@ -226,9 +229,7 @@ final class Backfill {
         busyPeers.add(target.peer);
         CompletableFuture<Void> answered = new CompletableFuture<>();
         long sentNanos = loop.nanoTime();
-        context.environment()
-                .rpc()
-                .call(target.peer.address(), ForwardMethods.INSTALL, message, TIMEOUT)
+        calls.call(timeout -> context.environment().rpc().call(target.peer.address(), ForwardMethods.INSTALL, message, timeout))
                 .whenComplete((_, failure) -> {
                     chunkSize.observe(
                             failure == null ? message.getSerializedSize() : 0,

@@ -1,5 +1,7 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.rpc.Patience;
+import io.minitable.rpc.Loop;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.ClockEra;
@@ -26,6 +28,8 @@ final class CatchUp {
     private final Peer peer;
     private final Throttle throttle;
     private final ForwardContext.Traffic traffic;
+    private final ChunkSize size;
+    private final Patience patience;
     private boolean running;
 
     /** The bands of one tablet and shard that are equally far behind, which share one pass over its log. */
@@ -50,6 +54,8 @@ final class CatchUp {
         this.peer = peer;
         this.throttle = throttle;
         this.traffic = context.traffic("catch_up");
+        this.size = new ChunkSize(context.messageBytes());
+        this.patience = new Patience(context.environment().loop(), TIMEOUT);
     }
 
     void advance() {
@@ -61,9 +67,11 @@ final class CatchUp {
         TabletView view = step.source.tablet().view();
         Lineage lineage = step.source.tablet().lineage();
         ClockEra era = step.source.tablet().era();
+        long end = view.at();
+        int maxBytes = size.bytes();
         context.reader()
-                .call(() -> read(view, lineage, era, step))
-                .thenCompose(this::send)
+                .call(() -> read(view, lineage, era, step, maxBytes))
+                .thenCompose(draft -> send(draft, draft.reaches(end) ? 0 : maxBytes))
                 .whenComplete((_, failure) -> context.environment().loop().execute(() -> {
                     running = false;
                     if (failure != null) {
@@ -91,10 +99,10 @@ final class CatchUp {
         return furthest;
     }
 
-    private DeliveryDraft read(TabletView view, Lineage lineage, ClockEra era, Step step) {
+    private DeliveryDraft read(TabletView view, Lineage lineage, ClockEra era, Step step, int maxBytes) {
         try (view) {
             KeyRange keys = step.source.keys();
-            Changes all = view.changes(keys, step.hashes(), step.from, context.messageBytes());
+            Changes all = view.changes(keys, step.hashes(), step.from, maxBytes);
             DeliveryDraft draft = new DeliveryDraft();
             if (all.to() > step.from) {
                 step.feeds.forEach(feed -> draft.add(feed, keys, within(all, feed.hashes()), lineage, era));
@@ -102,7 +110,7 @@ final class CatchUp {
             }
             // A timestamp that is too large for the bands together may still fit for one.
             Feed feed = step.feeds.getFirst();
-            Changes changes = view.changes(keys, feed.hashes(), step.from, context.messageBytes());
+            Changes changes = view.changes(keys, feed.hashes(), step.from, maxBytes);
             if (changes.to() == step.from && step.from < view.at()) {
                 feed.cannotSend(step.from + 1);
             }
@@ -120,12 +128,16 @@ final class CatchUp {
                         .toList());
     }
 
-    private CompletableFuture<Void> send(DeliveryDraft draft) {
+    /** The size is that which the draft has filled, or 0. */
+    private CompletableFuture<Void> send(DeliveryDraft draft, int filledBytes) {
         traffic.sent(draft.bytes());
         CompletableFuture<Void> paid = throttle.pay(draft.bytes());
-        return context.environment()
-                .rpc()
-                .call(peer.address(), ForwardMethods.CATCH_UP, draft.build(), TIMEOUT)
+        Loop loop = context.environment().loop();
+        long sentNanos = loop.nanoTime();
+        return patience.call(timeout ->
+                        context.environment().rpc().call(peer.address(), ForwardMethods.CATCH_UP, draft.build(), timeout))
+                .whenComplete((_, failure) ->
+                        size.observe(failure == null ? filledBytes : 0, Duration.ofNanos(loop.nanoTime() - sentNanos)))
                 .thenAccept(reply -> draft.answered(reply, CatchUp::answered))
                 .thenCompose(_ -> paid);
     }

@@ -3,7 +3,7 @@ package io.minitable.tablet.forward;
 import java.time.Duration;
 
 /**
- * How much of a snapshot goes in one message. Many servers may share a sample server's link, and a chunk that outlasts its call is
+ * How much of a snapshot or a catch-up goes in one message. Many servers may share a sample server's link, and a chunk that outlasts its call is
  * sent again, and holds up the live segments meanwhile. So chunks begin small, and are kept to about a second each.
  */
 final class ChunkSize {

@@ -70,6 +70,11 @@ final class DeliveryDraft {
         return entries.isEmpty();
     }
 
+    /** Whether every feed's segment goes up to this time. */
+    boolean reaches(long time) {
+        return entries.stream().allMatch(entry -> entry.sent.to() >= time);
+    }
+
     int segmentCount() {
         return segments.size();
     }

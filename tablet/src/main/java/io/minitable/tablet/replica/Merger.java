@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.rpc.Patience;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
@@ -57,6 +58,7 @@ public final class Merger {
     /** The longest that each half waits for the samples to get the changes that the merged log will lack. A catch-up takes two ticks. */
     private final Duration forwarding;
 
+    private final Patience fetches;
     private final Set<Long> absorbingIds = new HashSet<>();
     private final Map<Long, Long> blockedSinceNanos = new HashMap<>();
     private BiPredicate<Long, Long> owesChangesBefore = (_, _) -> false;
@@ -76,6 +78,7 @@ public final class Merger {
         this.reader = environment.newWorker("tablet-merge", 1);
         this.maxBytes = settings.mergeBytes();
         this.forwarding = settings.tick().multipliedBy(3).plusSeconds(3);
+        this.fetches = new Patience(environment.loop(), FETCH_TIMEOUT.plus(forwarding));
         this.merges = Counter.builder("minitable.tablet.merges")
                 .description("Tablets that a leader on this node has absorbed")
                 .register(environment.meters());
@@ -157,13 +160,7 @@ public final class Merger {
         InspectReplicaRequest fetch = InspectReplicaRequest.newBuilder()
                 .setTabletId(request.getFrozenTabletId())
                 .build();
-        return environment
-                .rpc()
-                .call(
-                        request.getSource().getAddress(),
-                        TabletAdminMethods.FETCH_FROZEN,
-                        fetch,
-                        FETCH_TIMEOUT.plus(forwarding))
+        return fetches.call(timeout -> environment.rpc().call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, timeout))
                 .thenCompose(state -> onceForwarded(leader, state))
                 .thenCompose(state -> new Absorption(state).fits(leader.tablet().record())
                                 && !replicas.isFenced(request.getFrozenTabletId())
