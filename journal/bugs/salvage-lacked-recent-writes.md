@@ -19,6 +19,6 @@ Review found two more ways. Rows that had been deleted since the last flush were
 
 **Cost.** The log since the last flush is on disk once more for each damaged store. `salvage` holds the rows that it names in memory. Not measured.
 
-**Left.** No log is applied to a store that cannot be opened, or whose tablet records are damaged; `salvage` says so. Deletes are not printed, so an output with an earlier time may have rows that a later one has deleted. A merge in the kept log has no test.
+**Left.** No log is applied to a store that cannot be opened, or whose tablet records are damaged; `salvage` says so. Deletes are not printed, so an output with an earlier time may have rows that a later one has deleted.
 
 **Test.** `SalvagedLogsTest`.

@@ -8,6 +8,10 @@ import static io.minitable.tablet.Requests.puts;
 import static io.minitable.tablet.Requests.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import io.minitable.protocol.FreezeTabletRequest;
+import io.minitable.protocol.AbsorbTabletRequest;
+import io.minitable.rpc.Messages;
 import com.google.common.primitives.Longs;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.AbandonReplicaRequest;
@@ -81,8 +85,56 @@ class SalvagedLogsTest {
         cluster.world.runFor(Duration.ofSeconds(30));
 
         for (int position = 0; position < members.size(); position++) {
-            assertSalvages(position, rows);
+            assertSalvages("store" + position, rows);
         }
+    }
+
+    @Test
+    void theRowsOfAMergeInTheLogTakeThePlaceOfTheStoredOnes() throws IOException {
+        Path flushed = Files.createDirectory(folder.resolve("flushed"));
+        members.getFirst().process.crash();
+        members.getFirst().store.close();
+        try (Stream<Path> files = Files.list(folder.resolve("store0"))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, flushed.resolve(file.getFileName()));
+            }
+        }
+        members.getFirst().store = new RocksStore(folder.resolve("store0"), StoreOptions.DEFAULT);
+        members.getFirst().restart();
+        cluster.split(ROWS - 10, TABLET + 1);
+        cluster.write(List.of(delete(ROWS - 1)));
+        merge(ROWS - 10);
+        cluster.write(List.of(mutation(Mutation.Kind.INSERT, ROWS - 1, value("again")), delete(ROWS - 2)));
+        cluster.write(puts(ROWS / 4, 3 * ROWS / 4, "b"));
+        cluster.world.runFor(Duration.ofSeconds(3));
+        List<String> rows = cluster.leader(0).rowsAround(0);
+        damage("flushed");
+        Files.move(folder.resolve("flushed.corrupt"), folder.resolve("store0.corrupt-2"));
+
+        crashAndDamageAll();
+        abandon();
+
+        Files.move(folder.resolve("store0.corrupt-2"), folder.resolve("flushed.corrupt"));
+        assertSalvages("flushed", rows);
+    }
+
+    private void merge(long key) {
+        Server right = cluster.leader(key);
+        cluster.call(
+                right,
+                TabletAdminMethods.FREEZE,
+                FreezeTabletRequest.newBuilder()
+                        .setTabletId(TABLET + 1)
+                        .setKeys(Messages.of(cluster.led(key).range()))
+                        .build());
+        cluster.call(
+                cluster.leader(0),
+                TabletAdminMethods.ABSORB,
+                AbsorbTabletRequest.newBuilder()
+                        .setTabletId(TABLET)
+                        .setFrozenTabletId(TABLET + 1)
+                        .setSource(right.node())
+                        .build());
     }
 
     @Test
@@ -93,16 +145,9 @@ class SalvagedLogsTest {
         List<String> rows = members.getFirst().rowsAround(0);
 
         crashAndDamageAll();
-        cluster.call(
-                members.getFirst(),
-                TabletAdminMethods.ABANDON,
-                AbandonReplicaRequest.newBuilder()
-                        .setTabletId(TABLET)
-                        .setOnlyIfEmpty(true)
-                        .build());
-        cluster.world.runFor(Duration.ofSeconds(5));
+        abandon();
 
-        assertSalvages(0, rows);
+        assertSalvages("store0", rows);
     }
 
     @Test
@@ -141,6 +186,17 @@ class SalvagedLogsTest {
         assertThat(rows.size()).isBetween(3 * ROWS / 4, ROWS - 1);
     }
 
+    private void abandon() {
+        cluster.call(
+                members.getFirst(),
+                TabletAdminMethods.ABANDON,
+                AbandonReplicaRequest.newBuilder()
+                        .setTabletId(TABLET)
+                        .setOnlyIfEmpty(true)
+                        .build());
+        cluster.world.runFor(Duration.ofSeconds(5));
+    }
+
     private void crashAndDamageAll() throws IOException {
         members.forEach(server -> server.process.crash());
         for (int position = 0; position < members.size(); position++) {
@@ -161,8 +217,8 @@ class SalvagedLogsTest {
         Files.move(folder.resolve(store), folder.resolve(store + ".corrupt"));
     }
 
-    private void assertSalvages(int position, List<String> rows) {
-        List<String> salvaged = salvage("store" + position);
+    private void assertSalvages(String name, List<String> rows) {
+        List<String> salvaged = salvage(name);
         assertThat(salvaged.size()).isEqualTo(rows.size());
         assertThat(new HashSet<>(salvaged).containsAll(rows)).isTrue();
     }

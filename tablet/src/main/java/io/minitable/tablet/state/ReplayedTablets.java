@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.core.KeyRangeMap;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -45,6 +46,10 @@ public final class ReplayedTablets {
     private final Store memory = new MemoryStore();
     private final Set<Key> copied = new HashSet<>();
     private final Set<Key> doubtful = new HashSet<>();
+
+    /** Keys of which a merge has brought all the rows, so that those in the store no longer count. */
+    private final KeyRangeMap<Boolean> absorbed = new KeyRangeMap<>();
+
     private final Map<Long, End> ends = new TreeMap<>();
     private boolean isStateDamaged;
 
@@ -113,11 +118,12 @@ public final class ReplayedTablets {
                 }
             }
         }
-        ends.values().removeIf(absorbed -> tablet.range().encloses(absorbed.keys()));
+        ends.values().removeIf(other -> tablet.range().encloses(other.keys()));
         ends.put(tablet.id(), new End(tablet.id(), tablet.range(), tablet.lastEntry(), log));
     }
 
     private void apply(Tablet tablet, long index, TabletCommand command) {
+        tablet.absorption(command).map(Absorption::keys).ifPresent(this::makeRoom);
         Set<Key> unsure = prepare(command);
         List<Change> changes = new ArrayList<>();
         tablet.watch(changes::addAll);
@@ -129,6 +135,16 @@ public final class ReplayedTablets {
         if (child != null) {
             replay(child);
         }
+    }
+
+    private void makeRoom(KeyRange keys) {
+        absorbed.put(keys, true);
+        doubtful.removeIf(keys::contains);
+        memory.write(batch -> Rows.spans(tableId, keys, HashBand.ALL).forEach(batch::delete));
+    }
+
+    private boolean isOnlyStored(Key key) {
+        return !copied.contains(key) && absorbed.get(key) == null;
     }
 
     /** Copies the rows that an entry names, and gives the keys whose mutations may not come out as they did. */
@@ -169,7 +185,8 @@ public final class ReplayedTablets {
     }
 
     private void copy(Key key) {
-        if (copied.add(key)) {
+        if (isOnlyStored(key)) {
+            copied.add(key);
             byte[] place = Rows.locate(tableId, key, key.hash());
             try {
                 byte[] stored = damaged.get(Space.ROWS, place);
@@ -211,7 +228,7 @@ public final class ReplayedTablets {
             }
         }
         return ReadableRows.scan(damaged, tableId, keys, row -> {
-            if (!copied.contains(row.key())) {
+            if (isOnlyStored(row.key())) {
                 reader.accept(row);
             }
         });
