@@ -197,7 +197,7 @@ final class TabletMerges {
     }
 
     private boolean isCrowded(TabletDescriptor left, TabletDescriptor right) {
-        if (bytesOf(right) <= SLIGHT_BYTES) {
+        if (bytesToMove(right) <= SLIGHT_BYTES) {
             return false;
         }
         Set<Long> serverIds = serverIds(left, right);
@@ -205,7 +205,7 @@ final class TabletMerges {
                         .flatMap(id -> term.directory().tablet(id).stream())
                         .map(TabletEntry::getTablet)
                         .filter(other -> !Collections.disjoint(serverIds, busyServerIds(other)))
-                        .mapToLong(this::bytesOf)
+                        .mapToLong(this::bytesToMove)
                         .sum()
                 >= CROWDING_BYTES;
     }
@@ -215,10 +215,20 @@ final class TabletMerges {
         return term.directory()
                 .table(right.getTableId())
                 .flatMap(table -> table.leftOf(right))
-                .filter(left -> tablets.leader(left).isPresent()
-                        && tablets.leader(right).isPresent())
+                .filter(left -> 2 * votersUp(left) > left.getVotersCount() && votersUp(right) > 0)
                 .map(left -> serverIds(left, right))
                 .orElse(Set.of());
+    }
+
+    private long votersUp(TabletDescriptor tablet) {
+        return tablet.getVotersList().stream()
+                .filter(voter -> nodes.isUp(voter.getId()))
+                .count();
+    }
+
+    /** A new leader reports no size at first, and busy links make new leaders. */
+    private long bytesToMove(TabletDescriptor right) {
+        return tablets.status(right.getTabletId()).report().getMeasured() ? bytesOf(right) : CROWDING_BYTES;
     }
 
     private static Set<Long> serverIds(TabletDescriptor left, TabletDescriptor right) {
