@@ -3,7 +3,6 @@ package io.minitable.control.leader;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.Collections;
 import io.minitable.control.placement.MergePolicy;
 import io.minitable.control.placement.Server;
 import io.minitable.control.state.Restores;
@@ -25,6 +24,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

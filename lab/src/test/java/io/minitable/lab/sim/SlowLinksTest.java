@@ -2,8 +2,6 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.rpc.cluster.WatermarkReader;
-import java.time.Duration;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
@@ -15,8 +13,10 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.FrozenState;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +58,14 @@ class SlowLinksTest {
 
         scene.network.setBytesPerSecond(200_000);
         samples.forEach(node -> node.process().resume());
-        WatermarkReader reader = new WatermarkReader(scene.cluster.operator().process(), scene.cluster.operator().agent());
-        scene.cluster.await("the watermark", () -> scene.world.await(reader.read(List.of(table.id()), Duration.ofSeconds(5))).watermark(table.id()) >= written);
+        WatermarkReader reader = new WatermarkReader(
+                scene.cluster.operator().process(), scene.cluster.operator().agent());
+        scene.cluster.await(
+                "the watermark",
+                () -> scene.world
+                                .await(reader.read(List.of(table.id()), Duration.ofSeconds(5)))
+                                .watermark(table.id())
+                        >= written);
 
         assertThat(sent.get()).isBetween(1L * BYTES, 2L * BYTES);
     }

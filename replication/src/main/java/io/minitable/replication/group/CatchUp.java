@@ -1,6 +1,5 @@
 package io.minitable.replication.group;
 
-import io.minitable.rpc.Patience;
 import io.minitable.protocol.FetchEntriesRequest;
 import io.minitable.protocol.FetchEntriesResponse;
 import io.minitable.protocol.GroupEntry;
@@ -14,6 +13,7 @@ import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogEnd;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Patience;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -377,7 +377,10 @@ final class CatchUp<R> {
                 .setReaderEnd(log.end().stored())
                 .build();
         host.haltOnFailure(
-                fetches.call(timeout -> surroundings.environment().rpc().call(source.node().getAddress(), host.methods.fetchEntries(), request, timeout))
+                fetches.call(timeout -> surroundings
+                                .environment()
+                                .rpc()
+                                .call(source.node().getAddress(), host.methods.fetchEntries(), request, timeout))
                         .whenComplete((_, _) -> fetching = false)
                         .exceptionally(_ -> FetchEntriesResponse.getDefaultInstance())
                         .thenAccept(response -> fetched(source, response)),

@@ -2,7 +2,6 @@ package io.minitable.replication.group;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.rpc.Patience;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupSnapshotRequest;
@@ -12,6 +11,7 @@ import io.minitable.replication.SnapshotSink;
 import io.minitable.replication.StateMachine;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.NoAnswerException;
+import io.minitable.rpc.Patience;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -117,13 +117,13 @@ final class SnapshotFetch<R> {
 
     private CompletableFuture<GroupSnapshotResponse> call(long sequence, int attempts) {
         return patience.call(timeout -> host.surroundings
-                .environment()
-                .rpc()
-                .call(
-                        source.getAddress(),
-                        host.methods.snapshot(),
-                        request.toBuilder().setSequence(sequence).build(),
-                        timeout))
+                        .environment()
+                        .rpc()
+                        .call(
+                                source.getAddress(),
+                                host.methods.snapshot(),
+                                request.toBuilder().setSequence(sequence).build(),
+                                timeout))
                 .exceptionallyCompose(
                         failure -> attempts > 1 && MinitableException.from(failure) instanceof NoAnswerException
                                 ? call(sequence, attempts - 1)

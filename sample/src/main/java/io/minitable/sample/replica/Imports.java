@@ -1,6 +1,5 @@
 package io.minitable.sample.replica;
 
-import io.minitable.rpc.Patience;
 import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.BandDescriptor;
@@ -14,6 +13,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NoAnswerException;
+import io.minitable.rpc.Patience;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.CopyMethods;
 import io.minitable.sample.replica.ReplicaCopy.Donor;

@@ -1,6 +1,5 @@
 package io.minitable.tablet.forward;
 
-import io.minitable.rpc.Patience;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
@@ -9,6 +8,7 @@ import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Patience;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.ForwardMethods;
@@ -229,7 +229,9 @@ final class Backfill {
         busyPeers.add(target.peer);
         CompletableFuture<Void> answered = new CompletableFuture<>();
         long sentNanos = loop.nanoTime();
-        calls.call(timeout -> context.environment().rpc().call(target.peer.address(), ForwardMethods.INSTALL, message, timeout))
+        calls.call(timeout -> context.environment()
+                        .rpc()
+                        .call(target.peer.address(), ForwardMethods.INSTALL, message, timeout))
                 .whenComplete((_, failure) -> {
                     chunkSize.observe(
                             failure == null ? message.getSerializedSize() : 0,

@@ -1,12 +1,12 @@
 package io.minitable.tablet.forward;
 
-import io.minitable.rpc.Patience;
-import io.minitable.rpc.Loop;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.Gap;
 import io.minitable.protocol.Lineage;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.Patience;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.tablet.api.Changes;
@@ -134,8 +134,9 @@ final class CatchUp {
         CompletableFuture<Void> paid = throttle.pay(draft.bytes());
         Loop loop = context.environment().loop();
         long sentNanos = loop.nanoTime();
-        return patience.call(timeout ->
-                        context.environment().rpc().call(peer.address(), ForwardMethods.CATCH_UP, draft.build(), timeout))
+        return patience.call(timeout -> context.environment()
+                        .rpc()
+                        .call(peer.address(), ForwardMethods.CATCH_UP, draft.build(), timeout))
                 .whenComplete((_, failure) ->
                         size.observe(failure == null ? filledBytes : 0, Duration.ofNanos(loop.nanoTime() - sentNanos)))
                 .thenAccept(reply -> draft.answered(reply, CatchUp::answered))

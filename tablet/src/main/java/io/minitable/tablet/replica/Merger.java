@@ -1,6 +1,5 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.rpc.Patience;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
@@ -13,6 +12,7 @@ import io.minitable.protocol.TabletDescriptor;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Patience;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.TabletAdminMethods;
@@ -160,7 +160,9 @@ public final class Merger {
         InspectReplicaRequest fetch = InspectReplicaRequest.newBuilder()
                 .setTabletId(request.getFrozenTabletId())
                 .build();
-        return fetches.call(timeout -> environment.rpc().call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, timeout))
+        return fetches.call(timeout -> environment
+                        .rpc()
+                        .call(request.getSource().getAddress(), TabletAdminMethods.FETCH_FROZEN, fetch, timeout))
                 .thenCompose(state -> onceForwarded(leader, state))
                 .thenCompose(state -> new Absorption(state).fits(leader.tablet().record())
                                 && !replicas.isFenced(request.getFrozenTabletId())

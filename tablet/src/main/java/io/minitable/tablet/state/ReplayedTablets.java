@@ -1,10 +1,10 @@
 package io.minitable.tablet.state;
 
-import io.minitable.core.KeyRangeMap;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Mutation;
