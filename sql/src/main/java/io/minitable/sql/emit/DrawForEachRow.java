@@ -31,7 +31,7 @@ final class DrawForEachRow {
             return operator;
         }
         Relation outer = operator.inputs().getFirst();
-        Binding number = Widening.rowNumber(variables);
+        Binding number = Widening.rowNumber(variables, List.of());
         Scalar usesNumber = Scalars.call(
                 ">",
                 number.variable(),

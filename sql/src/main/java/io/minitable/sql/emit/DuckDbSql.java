@@ -17,7 +17,7 @@ public final class DuckDbSql {
     /** A query whose columns are the relation's, in order. One with no columns gets a single NULL column. */
     public static String query(Relation relation) {
         Variables variables = Variables.forEmitter();
-        Relation ordered = new KeepElementOrder(variables, false).apply(relation);
+        Relation ordered = new KeepElementOrder(variables).apply(relation);
         Relation drawn = Trees.containsScalar(ordered, PlanFunction.DRAW::is)
                 ? Trees.rewrite(ordered, operator -> DrawForEachRow.rewrite(operator, variables))
                 : ordered;

@@ -1,5 +1,9 @@
 package io.minitable.sql.emit;
 
+import io.minitable.sql.tree.Relation.With;
+import io.minitable.sql.tree.Relation.Raw;
+import io.minitable.sql.syntax.Frame;
+import io.minitable.sql.emit.RowOrder.Placed;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -28,33 +32,73 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Gives the elements of an array, or the rows of any other set, in their order to whatever takes rows as they come. SQL promises
- * no order there, but PostgreSQL keeps it and queries rely on that. DuckDB turns a set that uses an outer row into a hash join.
+ * Gives the elements of a set, the rows of a list and those of a sorted subquery in their order to whatever takes rows as they come.
+ * SQL promises no order there, but PostgreSQL keeps it and queries rely on that. DuckDB turns whatever uses an outer row into a
+ * hash join.
  *
  * <pre>
  * SELECT array_agg(e) FROM t, unnest(a) e  →  SELECT array_agg(e ORDER BY t's row, n) FROM t, unnest(a) WITH ORDINALITY u (e, n)
  * </pre>
- *
- * @param ofEverySet also of the other sets, whose order DuckDB keeps until it groups or sorts
  */
-record KeepElementOrder(Variables variables, boolean ofEverySet) {
-    /** The same rows, with more columns to sort them by. */
-    private record Placed(Relation rows, List<SortKey> order) {
-        Relation sorted() {
-            return new Sort(rows, order);
-        }
+final class KeepElementOrder {
+    private static final Frame<Scalar> WHOLE_PARTITION = new Frame<>(
+            Frame.Unit.ROWS,
+            new Frame.Edge<>(Frame.Position.UNBOUNDED_PRECEDING, null),
+            new Frame.Edge<>(Frame.Position.UNBOUNDED_FOLLOWING, null),
+            Frame.Exclusion.NO_OTHERS);
+
+    private final Variables variables;
+    private final RowOrder ofLateralRows;
+    private final RowOrder ofAnyRows;
+
+    KeepElementOrder(Variables variables) {
+        this.variables = variables;
+        this.ofLateralRows = new RowOrder(variables, false);
+        this.ofAnyRows = new RowOrder(variables, true);
     }
 
     Relation apply(Relation query) {
-        if (!Trees.contains(query, Unnest.class::isInstance)) {
-            return query;
+        return listed(withSameColumns(query));
+    }
+
+    private Relation withSameColumns(Relation rows) {
+        return Widening.hidden(rows, rewrite(rows));
+    }
+
+    /** A sort keeps the columns that it gains, as a limit or projection above it must stay its neighbour. */
+    private Relation rewrite(Relation operator) {
+        if (operator instanceof With with) {
+            return shared(with);
         }
-        return listed(Widening.hidden(
-                query,
-                Trees.rewrite(
-                        query,
-                        operator -> inOrder(
-                                operator.map(input -> input, scalar -> Trees.replace(scalar, this::inOrder))))));
+        boolean takesColumnsByPosition = operator instanceof SetOperation || operator instanceof Relation.Recursion;
+        return inOrder(Trees.mapSubqueries(operator, this::withSameColumns)
+                .map(
+                        takesColumnsByPosition ? this::withSameColumns : this::rewrite,
+                        scalar -> Trees.replace(scalar, this::inOrder)));
+    }
+
+    /** The rows of a common table that has an order are numbered, and each use sorts them. */
+    private Relation shared(With with) {
+        Relation definition = withSameColumns(with.definition());
+        Placed found = ofAnyRows.placed(definition).orElse(null);
+        if (found == null) {
+            return new With(with.name(), definition, rewrite(with.body()));
+        }
+        List<Variable> keys = found.order().stream().map(key -> (Variable) key.value()).toList();
+        List<Binding> columns = new ArrayList<>();
+        keys.forEach(key -> columns.add(variables.bind("position", key)));
+        columns.addAll(Binding.passThrough(definition.columns()));
+        Relation body = Trees.rewrite(
+                with.body(),
+                operator -> operator instanceof Raw use && use.sql().equals(with.name()) ? sorted(use, keys) : operator);
+        return new With(with.name(), new Project(found.rows(), columns), rewrite(body));
+    }
+
+    private Relation sorted(Raw use, List<Variable> keys) {
+        List<Variable> own =
+                keys.stream().map(key -> variables.create("position", key.type())).toList();
+        Raw rows = new Raw(use.sql(), Stream.concat(own.stream(), use.columns().stream()).toList());
+        return Widening.hidden(use, new Sort(rows, own.stream().map(RowOrder::ascending).toList()));
     }
 
     private Scalar inOrder(Scalar part) {
@@ -64,149 +108,81 @@ record KeepElementOrder(Variables variables, boolean ofEverySet) {
     }
 
     private Relation listed(Relation rows) {
-        if (rows instanceof Relation.With with) {
-            return new Relation.With(with.name(), listed(with.definition()), listed(with.body()));
+        if (rows instanceof With with) {
+            return new With(with.name(), with.definition(), listed(with.body()));
         }
-        return placed(rows).map(found -> Widening.hidden(rows, found.sorted())).orElse(rows);
+        return placedUnlessSorted(rows)
+                .map(found -> Widening.hidden(rows, found.sorted()))
+                .orElse(rows);
+    }
+
+    /** Rows need no numbers if their own {@code SELECT} sorts them. */
+    private Optional<Placed> placedUnlessSorted(Relation rows) {
+        Relation limited = rows instanceof Project project ? project.input() : rows;
+        return (limited instanceof Limit limit ? limit.input() : limited) instanceof Sort
+                ? Optional.empty()
+                : ofLateralRows.placed(rows);
     }
 
     private Relation inOrder(Relation operator) {
-        var everySet = new KeepElementOrder(variables, true);
-        if (operator instanceof Sort sort) {
-            return everySet.placed(sort.input())
-                    .<Relation>map(found -> new Sort(
-                            found.rows,
-                            Stream.concat(sort.keys().stream(), found.order.stream())
-                                    .toList()))
-                    .orElse(sort);
-        }
-        boolean takesRowsAsTheyCome =
-                operator instanceof Limit || operator.scalars().stream().anyMatch(KeepElementOrder::isUnordered);
-        return Optional.of(operator)
-                .filter(_ -> takesRowsAsTheyCome)
-                .flatMap(_ -> (operator instanceof Limit ? this : everySet)
-                        .placed(operator.inputs().getFirst()))
-                .map(found -> Widening.hidden(
-                        operator,
-                        operator.map(
-                                _ -> operator instanceof Limit ? found.sorted() : found.rows,
-                                scalar -> isUnordered(scalar) ? orderedBy(scalar, found.order) : scalar)))
-                .orElse(operator);
+        return switch (operator) {
+            case Sort sort ->
+                (Trees.contains(sort, Unnest.class::isInstance) ? ofAnyRows : ofLateralRows)
+                        .placed(sort.input())
+                        .map(found -> new Sort(found.rows(), followed(sort.keys(), found.order())))
+                        .orElse(sort);
+            case Limit limit when limit.input() instanceof Sort -> limit;
+            case Limit limit ->
+                ofLateralRows
+                        .placed(limit.input())
+                        .map(found -> Widening.hidden(limit, new Limit(found.sorted(), limit.count(), limit.offset())))
+                        .orElse(limit);
+            default ->
+                Optional.of(operator)
+                        .filter(_ -> operator.scalars().stream().anyMatch(KeepElementOrder::showsOrder))
+                        .flatMap(_ -> ofAnyRows.placed(operator.inputs().getFirst()))
+                        .map(found -> Widening.hidden(
+                                operator,
+                                operator.map(
+                                        _ -> found.rows(),
+                                        scalar -> showsOrder(scalar) ? orderedBy(scalar, found.order()) : scalar)))
+                        .orElse(operator);
+        };
     }
 
-    private static boolean isUnordered(Scalar call) {
+    private static boolean showsOrder(Scalar call) {
         return switch (call) {
             case Aggregate aggregate -> aggregate.takesRowsAsTheyCome();
-            case Window window ->
-                window.order().isEmpty() && window.function().name().matches("row_number|lag|lead|first_value|ntile");
+            case Window window -> countsRows(window) || picksFromWholePartition(window);
             default -> false;
         };
     }
 
+    /** Whether it tells apart the rows that its own order leaves equal. */
+    private static boolean countsRows(Window window) {
+        Frame<Scalar> frame = window.frame();
+        return window.function().name().matches("row_number|lag|lead|ntile")
+                || (frame != null && frame.unit() == Frame.Unit.ROWS && frame.exclusion() == Frame.Exclusion.NO_OTHERS);
+    }
+
+    private static boolean picksFromWholePartition(Window window) {
+        return window.order().isEmpty()
+                && window.frame() == null
+                && (window.function().name().matches("(first|last|nth)_value")
+                        || window.function().takesRowsAsTheyCome());
+    }
+
     private static Scalar orderedBy(Scalar call, List<SortKey> order) {
         return call instanceof Window window
-                ? new Window(window.function(), window.partition(), order, window.frame())
+                ? new Window(
+                        window.function(),
+                        window.partition(),
+                        followed(window.order(), order),
+                        countsRows(window) ? window.frame() : WHOLE_PARTITION)
                 : ((Aggregate) call).orderedBy(order);
     }
 
-    /** Nothing unless the rows are those of a set that uses an outer row. */
-    private Optional<Placed> placed(Relation rows) {
-        return switch (rows) {
-            case Unnest unnest
-            when isLateralSet(unnest) && unnest.scalars().stream().noneMatch(Scalars::isVolatile) ->
-                Optional.of(withPositions(unnest));
-            case Unnest unnest
-            when ofEverySet && !isLateralSet(unnest) ->
-                Optional.of(
-                        placed(unnest.input()).isPresent()
-                                        && unnest.scalars().stream().noneMatch(Scalars::isVolatile)
-                                ? withPositions(unnest)
-                                : asTheyCome(unnest));
-            case Filter filter ->
-                placed(filter.input())
-                        .map(found -> new Placed(new Filter(found.rows, filter.condition()), found.order));
-            case Project project ->
-                placed(project.input()).map(found -> {
-                    List<Binding> bindings = new ArrayList<>(project.bindings());
-                    bindings.addAll(Binding.passThrough(found.order.stream()
-                            .map(key -> (Variable) key.value())
-                            .toList()));
-                    return new Placed(new Project(found.rows, bindings), found.order);
-                });
-            case Join join when !join.kind().keepsRight() -> joined(join);
-            case SetOperation union
-            when union.all()
-                    && union.operator() == SetOperator.UNION
-                    && Trees.contains(union, KeepElementOrder::isLateralSet) -> Optional.of(united(union));
-            default -> Optional.empty();
-        };
-    }
-
-    private static boolean isLateralSet(Relation operator) {
-        return operator instanceof Unnest && !Trees.outerVariables(operator).isEmpty();
-    }
-
-    private Placed united(SetOperation union) {
-        List<Relation> sides = new ArrayList<>();
-        for (Relation side : union.inputs()) {
-            Placed rows = placed(side).orElseGet(() -> new Placed(side, List.of()));
-            Binding number = Widening.rowNumber(variables);
-            List<Binding> columns = new ArrayList<>(Binding.passThrough(side.columns()));
-            columns.add(variables.bind("side", Scalars.integer(sides.size())));
-            columns.add(variables.bind("number", number.variable()));
-            sides.add(new Project(
-                    new Windowing(
-                            rows.rows, List.of(new Binding(number.variable(), orderedBy(number.value(), rows.order)))),
-                    columns));
-        }
-        List<Variable> added =
-                List.of(variables.create("side", SqlType.INTEGER), variables.create("number", SqlType.BIGINT));
-        return new Placed(
-                new SetOperation(
-                        SetOperator.UNION,
-                        true,
-                        sides.getFirst(),
-                        sides.getLast(),
-                        Stream.concat(union.columns().stream(), added.stream()).toList()),
-                added.stream().map(KeepElementOrder::ascending).toList());
-    }
-
-    private Placed withPositions(Unnest unnest) {
-        Placed input = unnest.input().equals(Values.ONE_ROW)
-                ? new Placed(unnest.input(), List.of())
-                : numbered(unnest.input());
-        Scalar count = Scalars.call(
-                "greatest",
-                unnest.scalars().stream()
-                        .map(set -> Scalars.call("set size", set))
-                        .toArray(Scalar[]::new));
-        Binding position =
-                variables.bind("position", new Scalar.Raw("generate_series(1, {0})", List.of(count), SqlType.BIGINT));
-        return new Placed(
-                new Unnest(input.rows, Trees.append(unnest.arrays(), position)),
-                Trees.append(input.order, ascending(position.variable())));
-    }
-
-    private Optional<Placed> joined(Join join) {
-        Optional<Placed> right = placed(join.right());
-        return (right.isPresent() ? Optional.of(numbered(join.left())) : placed(join.left()))
-                .map(left -> new Placed(
-                        new Join(
-                                join.kind(), left.rows, right.map(Placed::rows).orElse(join.right()), join.condition()),
-                        Stream.concat(left.order.stream(), right.stream().flatMap(found -> found.order.stream()))
-                                .toList()));
-    }
-
-    private Placed numbered(Relation rows) {
-        return placed(rows).orElseGet(() -> asTheyCome(rows));
-    }
-
-    private Placed asTheyCome(Relation rows) {
-        Binding number = Widening.rowNumber(variables);
-        return new Placed(new Windowing(rows, List.of(number)), List.of(ascending(number.variable())));
-    }
-
-    private static SortKey ascending(Variable column) {
-        return new SortKey(column, false, false);
+    private static List<SortKey> followed(List<SortKey> first, List<SortKey> then) {
+        return Stream.concat(first.stream(), then.stream()).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.sql.emit;
 
+import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -28,8 +29,8 @@ final class Widening {
                 : new Project(widened, Binding.passThrough(original.columns()));
     }
 
-    /** Numbers the rows as they come. */
-    static Binding rowNumber(Variables variables) {
-        return variables.bind("number", new Scalar.Window(Scalars.aggregate("row_number"), List.of(), List.of(), null));
+    /** Numbers the rows in an order, or with none as they come. */
+    static Binding rowNumber(Variables variables, List<SortKey> order) {
+        return variables.bind("number", new Scalar.Window(Scalars.aggregate("row_number"), List.of(), order, null));
     }
 }

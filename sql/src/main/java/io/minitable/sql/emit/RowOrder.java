@@ -1,0 +1,192 @@
+package io.minitable.sql.emit;
+
+import io.minitable.sql.tree.Relation.With;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Query.SetOperator;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.SetOperation;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Unnest;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds the order in which PostgreSQL would yield some rows, and turns it into columns.
+ *
+ * @param ofAnyRows also where no outer row is used, and DuckDB keeps the order until it groups or sorts
+ */
+record RowOrder(Variables variables, boolean ofAnyRows) {
+    /** The same rows, with more columns to sort them by. */
+    record Placed(Relation rows, List<SortKey> order) {
+        Relation sorted() {
+            return new Sort(rows, order);
+        }
+    }
+
+    /** Nothing unless the rows come from a set, a list or a sort. */
+    Optional<Placed> placed(Relation rows) {
+        if (!ofAnyRows && isCorrelated(rows)) {
+            return new RowOrder(variables, true).placed(rows);
+        }
+        return switch (rows) {
+            case Unnest unnest
+            when isLateralSet(unnest) && unnest.scalars().stream().noneMatch(Scalars::isVolatile) ->
+                Optional.of(withPositions(unnest));
+            case Unnest unnest
+            when ofAnyRows && !isLateralSet(unnest) ->
+                Optional.of(
+                        placed(unnest.input()).isPresent()
+                                        && unnest.scalars().stream().noneMatch(Scalars::isVolatile)
+                                ? withPositions(unnest)
+                                : asTheyCome(unnest));
+            case Values values when ofAnyRows && values.rows().size() > 1 -> Optional.of(listed(values));
+            case Sort sort when ofAnyRows -> Optional.of(numbered(sort.input(), sort.keys()));
+            case Limit(Sort sort, long _, long _) when ofAnyRows -> Optional.of(numbered(rows, sort.keys()));
+            case Limit limit ->
+                placed(limit.input())
+                        .map(found -> new Placed(new Limit(found.sorted(), limit.count(), limit.offset()), found.order));
+            case Windowing windowing when ofAnyRows -> byOwnNumbers(windowing);
+            case Filter filter ->
+                placed(filter.input())
+                        .map(found -> new Placed(new Filter(found.rows, filter.condition()), found.order));
+            case Project project ->
+                placed(project.input()).map(found -> {
+                    List<Binding> bindings = new ArrayList<>(project.bindings());
+                    bindings.addAll(Binding.passThrough(found.order.stream()
+                            .map(key -> (Variable) key.value())
+                            .filter(key -> !project.columns().contains(key))
+                            .toList()));
+                    return new Placed(new Project(found.rows, bindings), found.order);
+                });
+            case With with ->
+                placed(with.body())
+                        .map(found -> new Placed(new With(with.name(), with.definition(), found.rows), found.order));
+            case Join join when !join.kind().keepsRight() -> joined(join);
+            case SetOperation union
+            when union.all()
+                    && union.operator() == SetOperator.UNION
+                    && (isCorrelated(union) || union.inputs().stream().anyMatch(this::hasOrder)) ->
+                Optional.of(united(union));
+            default -> Optional.empty();
+        };
+    }
+
+    private boolean hasOrder(Relation rows) {
+        return Trees.contains(
+                rows,
+                operator -> isLateralSet(operator)
+                        || (operator instanceof Sort && (ofAnyRows || isCorrelated(operator))));
+    }
+
+    private static boolean isCorrelated(Relation rows) {
+        return !Trees.outerVariables(rows).isEmpty();
+    }
+
+    private static boolean isLateralSet(Relation operator) {
+        return operator instanceof Unnest && isCorrelated(operator);
+    }
+
+    private static Optional<Placed> byOwnNumbers(Windowing windowing) {
+        return windowing.windows().stream()
+                .filter(each -> each.value() instanceof Window window
+                        && window.function().name().equals("row_number")
+                        && window.partition().isEmpty()
+                        && !window.order().isEmpty())
+                .findFirst()
+                .map(number -> new Placed(windowing, List.of(ascending(number.variable()))));
+    }
+
+    private Placed listed(Values values) {
+        Variable position = variables.create("position", SqlType.INTEGER);
+        List<List<Scalar>> rows = new ArrayList<>();
+        values.rows().forEach(row -> rows.add(Trees.append(row, Scalars.integer(rows.size()))));
+        return new Placed(new Values(Trees.append(values.columns(), position), rows), List.of(ascending(position)));
+    }
+
+    private Placed united(SetOperation union) {
+        List<Relation> sides = new ArrayList<>();
+        for (Relation side : union.inputs()) {
+            Placed rows = placed(side).orElseGet(() -> new Placed(side, List.of()));
+            Placed numbered = numbered(rows.rows, rows.order);
+            List<Binding> columns = new ArrayList<>(Binding.passThrough(side.columns()));
+            columns.add(variables.bind("side", Scalars.integer(sides.size())));
+            columns.add(variables.bind("number", numbered.order.getFirst().value()));
+            sides.add(new Project(numbered.rows, columns));
+        }
+        List<Variable> added =
+                List.of(variables.create("side", SqlType.INTEGER), variables.create("number", SqlType.BIGINT));
+        return new Placed(
+                new SetOperation(
+                        SetOperator.UNION,
+                        true,
+                        sides.getFirst(),
+                        sides.getLast(),
+                        Stream.concat(union.columns().stream(), added.stream()).toList()),
+                added.stream().map(RowOrder::ascending).toList());
+    }
+
+    private Placed withPositions(Unnest unnest) {
+        Placed input = unnest.input().equals(Values.ONE_ROW)
+                ? new Placed(unnest.input(), List.of())
+                : numbered(unnest.input());
+        Scalar count = Scalars.call(
+                "greatest",
+                unnest.scalars().stream()
+                        .map(set -> Scalars.call("set size", set))
+                        .toArray(Scalar[]::new));
+        Binding position =
+                variables.bind("position", new Scalar.Raw("generate_series(1, {0})", List.of(count), SqlType.BIGINT));
+        return new Placed(
+                new Unnest(input.rows, Trees.append(unnest.arrays(), position)),
+                Trees.append(input.order, ascending(position.variable())));
+    }
+
+    /** PostgreSQL loops over a set or a lateral subquery for each row before it. Other rows on the right it may hash. */
+    private Optional<Placed> joined(Join join) {
+        Optional<Placed> right = Optional.of(join.right())
+                .filter(rows -> isCorrelated(rows) || Trees.contains(rows, Unnest.class::isInstance))
+                .flatMap(this::placed);
+        return (right.isPresent() ? Optional.of(numbered(join.left())) : placed(join.left()))
+                .map(left -> new Placed(
+                        new Join(
+                                join.kind(), left.rows, right.map(Placed::rows).orElse(join.right()), join.condition()),
+                        Stream.concat(left.order.stream(), right.stream().flatMap(found -> found.order.stream()))
+                                .toList()));
+    }
+
+    private Placed numbered(Relation rows) {
+        return placed(rows).orElseGet(() -> asTheyCome(rows));
+    }
+
+    private Placed asTheyCome(Relation rows) {
+        return numbered(rows, List.of());
+    }
+
+    /** A number stands for the keys, so that all who take the rows break ties alike. */
+    private Placed numbered(Relation rows, List<SortKey> keys) {
+        Binding number = Widening.rowNumber(variables, keys);
+        return new Placed(new Windowing(rows, List.of(number)), List.of(ascending(number.variable())));
+    }
+
+    static SortKey ascending(Variable column) {
+        return new SortKey(column, false, false);
+    }
+}
