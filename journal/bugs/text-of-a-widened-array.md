@@ -6,10 +6,9 @@
 
 **Cause.** The array is cast to the larger scale, and `LostScales` looked for mixed scales only in single values.
 
-**Fix.** The text of a concatenation that widens a numeric array's scale is refused with `0A000`, as the manual says.
+**Fix.** The text of an array whose scale was widened is refused with `0A000`, as the manual says. The first fix covered only concatenations. Review found the same in `CASE`,
+`coalesce`, `lag`, `VALUES` and `UNION`, and for arrays of integers. Now every such cast counts, except one that the user wrote, which the binder marks.
 
-**Cost.** A cast that the user wrote looks the same, so the text of `amounts::numeric(10,3)[] || 1.234` is refused too.
+**Cost.** None beyond those refusals.
 
-**Left.** Arrays of integers that are joined to numerics, and arrays of two scales in `CASE`, `coalesce` or `UNION`, were not examined.
-
-**Test.** `NarrowRefusalsTest.isRefused`.
+**Test.** `NarrowRefusalsTest.isRefused`, and the lines of arrays in `refused.sql` and `queries.sql` of `SameAsPostgresTest`.

@@ -273,7 +273,8 @@ final class ExpressionBinder {
             case VARCHAR -> typing.convert(typing.call("left", converted, size), type);
             case BPCHAR -> typing.convert(typing.call("rpad", converted, size), type);
             case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> typing.call("round seconds", converted, size);
-            case NUMERIC, NUMERIC_ARRAY -> converted;
+            case NUMERIC -> converted;
+            case NUMERIC_ARRAY -> typing.call(ArrayFunctions.WITH_SCALE, converted);
             default -> throw Errors.unsupported("a modifier on a cast to " + type);
         };
     }

@@ -49,7 +49,8 @@ final class CompareExactly {
     }
 
     Relation apply(Relation query) {
-        return withColumnsOf(query, Trees.rewrite(query, this::rewrite));
+        var outer = new OuterDigits(variables, estimated ? Effort.PLAIN : effort.ofResults(), this::rewrite);
+        return withColumnsOf(query, outer.rewrite(query));
     }
 
     /** Whether some numeric that has no recipe is compared, grouped or sorted. */
@@ -172,7 +173,7 @@ final class CompareExactly {
     }
 
     /** Drops the operands that were brought up. A sort keeps them, as the projection above it must stay its neighbour. */
-    private static Relation withColumnsOf(Relation original, Relation rewritten) {
+    static Relation withColumnsOf(Relation original, Relation rewritten) {
         return rewritten.columns().equals(original.columns())
                 ? rewritten
                 : new Project(rewritten, Binding.passThrough(original.columns()));

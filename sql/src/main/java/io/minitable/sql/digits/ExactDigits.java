@@ -42,7 +42,7 @@ public record ExactDigits(Relation relation, List<String> floatingColumns, boole
             columns.add(found.map(exact -> variables.bind(name, exact.recipe())).orElse(column));
         }
         return new ExactDigits(
-                columns.equals(top.bindings()) ? query : new Project(rows, columns),
+                OuterDigits.unmarked(columns.equals(top.bindings()) ? query : new Project(rows, columns)),
                 floating,
                 comparisons.comparesDoubles());
     }

@@ -1,5 +1,8 @@
 package io.minitable.sql.digits;
 
+import com.google.common.collect.Streams;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
@@ -27,8 +30,7 @@ import java.util.stream.Stream;
  */
 public final class LostScales {
     private static final Set<String> PICKING = Set.of("percentile_disc", "mode", "any_value");
-    private static final Set<String> JOINING = Set.of("||", "array_append", "array_prepend", "array_cat");
-    private static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "sign", "trim_scale");
+    private static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "sign", "trim_scale", ArrayFunctions.WITH_SCALE);
 
     private final Variables variables;
     private final Set<Variable> lost = new HashSet<>();
@@ -39,10 +41,10 @@ public final class LostScales {
 
     public static void check(Relation query, Variables variables) {
         var scales = new LostScales(variables);
-        Relation _ = Trees.rewrite(query, operator -> {
+        Relation _ = new OuterDigits(variables, Effort.PLAIN, operator -> {
             scales.follow(operator);
             return operator;
-        });
+        }).rewrite(query);
     }
 
     private void follow(Relation operator) {
@@ -59,12 +61,19 @@ public final class LostScales {
                         .toList();
             case Relation.Windowing windowing -> windowing.windows();
             case Relation.Unnest unnest -> unnest.arrays();
+            case Relation.Values values -> cells(values);
             default -> List.of();
         };
         bindings.stream().filter(each -> isLost(each.value(), rows)).forEach(each -> lost.add(each.variable()));
         if (operator instanceof Relation.SetOperation || operator instanceof Relation.Recursion) {
             followByPosition(operator);
         }
+    }
+
+    private static List<Binding> cells(Relation.Values values) {
+        return values.rows().stream()
+                .flatMap(row -> Streams.zip(values.columns().stream(), row.stream(), Binding::new))
+                .toList();
     }
 
     private void followByPosition(Relation operator) {
@@ -75,7 +84,7 @@ public final class LostScales {
                 Variable given = side.columns().get(position);
                 boolean yieldsValues = operator instanceof Relation.Recursion
                         || side.equals(operator.inputs().getFirst());
-                if (lost.contains(given)
+                if ((lost.contains(given) && (isUnion || yieldsValues))
                         || (!isUnion && yieldsValues && isMixed(given, side) && !isMixed(column, operator))) {
                     lost.add(column);
                 }
@@ -110,9 +119,7 @@ public final class LostScales {
             }
             case Scalar.Window window -> isLost(window.function(), rows);
             case Call call when ROUNDING.contains(call.name()) -> false;
-            case Call call
-            when JOINING.contains(call.name()) && call.arguments().stream().anyMatch(LostScales::isWidenedArray) ->
-                true;
+            case Scalar.Cast cast when isArray && widens(cast) -> true;
             case Call series
             when series.name().equals("generate_series") -> {
                 Scalar start = series.arguments().getFirst();
@@ -126,12 +133,11 @@ public final class LostScales {
         };
     }
 
-    private static boolean isWidenedArray(Scalar value) {
-        return value instanceof Scalar.Cast(Scalar given, SqlType type)
-                && given.type().is(PgType.NUMERIC_ARRAY)
-                && type.is(PgType.NUMERIC_ARRAY)
-                && given.type().element().isFixedNumeric()
-                && given.type().element().scale() < type.element().scale();
+    private static boolean widens(Scalar.Cast array) {
+        SqlType from = array.value().type();
+        return from.kind().isArray()
+                && Numbers.isExact(from.element())
+                && from.element().scale() < array.type().element().scale();
     }
 
     private boolean isMixed(Scalar value, Relation rows) {

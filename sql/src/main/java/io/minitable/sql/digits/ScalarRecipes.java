@@ -38,6 +38,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, Effort effort
             case Cast cast -> cast(cast);
             case Scalar.Raw test
             when Numbers.isTestOfCancelling(test) -> of(test.arguments().getFirst());
+            case Call outer when OuterDigits.recipeOf(outer).isPresent() -> OuterDigits.recipeOf(outer);
             case Call call when Variant.isMarker(call) -> of(call.arguments().getFirst());
             case Call call
             when call.type().is(PgType.NUMERIC) && Recipe.behind(call).isEmpty() -> call(call);

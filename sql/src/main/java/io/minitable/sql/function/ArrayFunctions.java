@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 
 /** Arrays of one dimension, and the functions that return sets, which are written as the list of their rows. */
 public final class ArrayFunctions {
+    /** Its argument, an array that the user has cast to a scale. Any other cast to a larger scale makes up zeros. */
+    public static final String WITH_SCALE = "with scale";
+
     static final String CALENDAR_SERIES = "calendar generate_series";
 
     private static final Set<String> SET_RETURNING = Stream.concat(
@@ -94,6 +97,7 @@ public final class ArrayFunctions {
                         call,
                         "CAST(list_filter(list_transform({0}, lambda item, place: CASE WHEN key(item) IS NOT DISTINCT FROM key({1}) THEN place - "
                                 + (1 - lower(call)) + " END), lambda place: place IS NOT NULL) AS INTEGER[])"));
+        registry.define(WITH_SCALE + "(array) $0", "{0}");
         registry.define("array_ndims(array) int4", "CASE WHEN len({0}) > 0 THEN 1 END");
         registry.defineLenient(
                 "array_remove(array, element) $0",
