@@ -18,6 +18,11 @@ A sample that is behind, or a read with `minitable.read_at`, had the same fault 
 cluster's time at each table's and column's last rename. A query that uses such a name takes that time as its lowest watermark
 (`LastRename`).
 
+Another tester dropped a column and added one of the same name. At an earlier `read_at` its sum was that of the new default. Such a column is now stamped too. A column remembers
+only its first name, so one that is added beside a renamed column takes that rename's time, or its own if the other has been dropped. A column with a new name is
+left alone: older rows have its default, as in a snapshot of PostgreSQL, and a stamp would stop `SELECT *` on a stalled sample after every `ADD COLUMN`. A table that
+is dropped and made again was refused already, on the source and on its samples.
+
 **What lost.** PostgreSQL makes the DDL wait, which would let any idle reader on any gateway hold it up. Answering by the old
 definitions would need the cells of dropped columns, which the stores need not keep.
 

@@ -1,5 +1,7 @@
 package io.minitable.control.state;
 
+import io.minitable.protocol.SchemaDescriptorOrBuilder;
+import java.util.Map;
 import io.minitable.core.Column;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -94,8 +96,32 @@ final class Alterations {
                         "Give the column a DEFAULT, or allow NULL.");
             }
         }
+        for (int added = before.getColumnsCount(); added < schema.getColumnsCount(); added++) {
+            long freeMicros = nameFreeMicros(schema, added, altered.getColumnsRenamedMicrosMap(), nowMicros);
+            if (nowMicros != 0 && freeMicros != 0) {
+                altered.putColumnsRenamedMicros(added, freeMicros);
+            }
+        }
         views.dropWithReaders(lostViews);
         put(altered.setSchema(schema));
+    }
+
+    /**
+     * A time since which a new column's name has meant no other column, or 0 if it never has. Of the names that a column has lost, only
+     * its first is known.
+     */
+    private static long nameFreeMicros(
+            SchemaDescriptorOrBuilder schema, int added, Map<Integer, Long> renamedMicros, long nowMicros) {
+        long latest = 0;
+        for (int position = 0; position < added; position++) {
+            ColumnDescriptor other = schema.getColumns(position);
+            if (firstName(other).equals(schema.getColumns(added).getName())
+                    || (other.getDropped() && renamedMicros.containsKey(position))) {
+                return nowMicros;
+            }
+            latest = Math.max(latest, renamedMicros.getOrDefault(position, 0L));
+        }
+        return latest;
     }
 
     private static RuntimeException unreadable() {

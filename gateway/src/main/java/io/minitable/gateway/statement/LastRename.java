@@ -15,7 +15,7 @@ import java.util.OptionalLong;
  * The latest time at which a table or a column that a query uses got its name. Rows from before then would show a state that
  * the name never had, such as a column that was still being filled.
  *
- * @param micros 0 if none has been renamed
+ * @param micros 0 if none has been renamed, or added in place of another
  */
 record LastRename(long micros) {
     static LastRename of(Relation query, Catalog catalog) {
@@ -42,7 +42,7 @@ record LastRename(long micros) {
     ReadSettings restrict(ReadSettings reads) {
         if (reads.readAt().orElse(Long.MAX_VALUE) < micros) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "a table or a column of this query was renamed after minitable.read_at, at " + micros,
+                    "a table or a column of this query was renamed or replaced after minitable.read_at, at " + micros,
                     "Read at a later timestamp.");
         }
         return micros <= reads.minWatermark().orElse(0)
@@ -62,7 +62,7 @@ record LastRename(long micros) {
                         && micros != 0
                         && String.valueOf(failure.getMessage()).contains(Long.toString(micros))
                 ? SqlState.TOO_STALE.error(
-                        "the watermark is from before a table or a column of this query was renamed, at " + micros,
+                        "the watermark is from before a table or a column of this query was renamed or replaced, at " + micros,
                         "Try again, in a new transaction. minitable.samples shows each sample's watermark.")
                 : failure;
     }
