@@ -18,6 +18,9 @@ a real gateway gave a fresh answer, with the row that was written in between.
 **A fault of that fix.** A plain read was judged twice too, so one that crossed the limit in between got two notices, fresh and then stale. `PromisesTest` found it.
 Its notice is now sent after the last judgement (`AnswerAgeTest.aPlainReadHasOneNoticeWithTheAgeAtWhichItIsSent`).
 
+**Behind a slow statement.** Review found that an answer stayed in the gateway's buffer while the next statement of a query string or a pipeline ran, so it was older than it
+said. A sample's answer is now sent when it ends, in a packet of its own (not measured; `ProtocolCornersTest.theAnswerOfASampleDoesNotWaitForTheNextStatement`).
+
 **Cost.** A cursor that is first fetched after the limit is now refused.
 
 **Left.** Later pages are not judged, since a cursor may be read slowly. A `MOVE` counts as the first page.

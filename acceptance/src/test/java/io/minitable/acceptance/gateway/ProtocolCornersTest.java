@@ -24,6 +24,35 @@ class ProtocolCornersTest {
     }
 
     @Test
+    void aBatchThatFailsLeavesNoEarlierUnnamedStatement() throws Exception {
+        TestCluster.shared()
+                .execute("CREATE TABLE rebound (id integer PRIMARY KEY, n integer)", "INSERT INTO rebound VALUES (1, 0), (2, 0)");
+        try (Wire wire = new Wire(TestCluster.shared())) {
+            wire.send(Wire.query("SET minitable.batch_order = by_key")).readThrough('Z');
+            String update = parse("UPDATE rebound SET n = n + 1 WHERE id = 1");
+            String duplicate = parse("INSERT INTO rebound VALUES (2, 0)");
+            wire.send(update, BIND, EXECUTE, duplicate, BIND, EXECUTE, SYNC).readThrough('Z');
+            assertThat(wire.send(BIND, EXECUTE, SYNC).readThrough('Z')).doesNotContain("C");
+            assertThat(wire.value("SELECT n FROM rebound WHERE id = 1")).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void theAnswerOfASampleDoesNotWaitForTheNextStatement() throws Exception {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute("CREATE TABLE prompt (id integer PRIMARY KEY)");
+        cluster.createSamples("prompt", "100%");
+        try (Wire wire = new Wire(cluster)) {
+            wire.send(Wire.query("SELECT count(*) FROM prompt TABLESAMPLE BERNOULLI (100); SELECT pg_sleep(600)"));
+            try {
+                assertThat(wire.readThrough('C')).endsWith("D C");
+            } finally {
+                cluster.execute("SELECT pg_terminate_backend(" + wire.processId() + ")");
+            }
+        }
+    }
+
+    @Test
     void aQueryStringDropsTheUnnamedStatement() throws Exception {
         try (Wire wire = new Wire(TestCluster.shared())) {
             wire.send(parse("SELECT 1"), SYNC).readThrough('Z');

@@ -29,6 +29,21 @@ class RoleLimitsTest {
     }
 
     @Test
+    void theArgumentsOfExecuteCannotReadPastASample() throws SQLException {
+        cluster.execute("CREATE ROLE executing LOGIN", "ALTER ROLE executing SET minitable.sample = '10%'");
+        String prepare = "PREPARE echo (bigint) AS SELECT $1";
+        String counting = "EXECUTE echo ((SELECT count(*) FROM limited))";
+        try (Sql capped = logIn(0, "executing", "minitable");
+                Sql free = Sql.connect(0)) {
+            capped.run(prepare);
+            capped.refuses("0A000", counting);
+            assertThat(capped.rows("EXECUTE echo ((SELECT 7))")).isEqualTo("7");
+            free.run(prepare);
+            assertThat(free.rows(counting)).isEqualTo("1000");
+        }
+    }
+
+    @Test
     void aRolesLimitsCanBeTightenedAndNotLifted() throws SQLException {
         cluster.execute(
                 "CREATE ROLE capped LOGIN",

@@ -3,6 +3,7 @@ package io.minitable.acceptance.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedOutputStream;
 import io.minitable.acceptance.TestCluster;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -32,8 +33,9 @@ final class Wire implements AutoCloseable {
         socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort());
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
         in = new DataInputStream(socket.getInputStream());
-        out = new DataOutputStream(socket.getOutputStream());
+        out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
         write("\0\3\0\0user\0minitable\0\0");
+        out.flush();
         readThrough('Z');
     }
 
@@ -65,6 +67,7 @@ final class Wire implements AutoCloseable {
             out.write(message.charAt(0));
             write(message.substring(1));
         }
+        out.flush();
         return this;
     }
 

@@ -72,7 +72,7 @@ final class Conversation {
         }
         if (frame.type() == Frame.PARSE || frame.type() == Frame.BIND) {
             var pipeline = new Pipeline(frame, session.connection(), memory, this, prepared, portals);
-            if (pipeline.isBatch() && series.run(pipeline::next) > 0) {
+            if (pipeline.isBatch() && pipeline.runIn(series) > 0) {
                 return;
             }
         }
@@ -237,6 +237,7 @@ final class Conversation {
             }
             sendRows(portal, Objects.requireNonNullElse(columns, List.of()), maxRows > 0 ? maxRows : Long.MAX_VALUE);
         });
+        output.endAnswer();
     }
 
     private void sendRows(Portal portal, List<Table.Field> columns, long maxRows) {

@@ -136,6 +136,7 @@ final class CursorCommands {
         }
         BoundQuery arguments = context.bindValues(execute.arguments(), target.parameterTypes(), parameters);
         return new Plan(arguments.parameterTypes(), target.columns(), () -> {
+            context.requireNoReadPastSample(arguments);
             Plan plan = dispatcher.plan(statement, target.with(context.values(arguments)), context);
             target.requireSameColumns(plan.columns());
             return plan.action().get();

@@ -1,5 +1,6 @@
 package io.minitable.gateway.session;
 
+import io.minitable.core.MinitableException;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Message;
@@ -58,8 +59,26 @@ final class Pipeline {
                 > 1;
     }
 
-    /** The next statement, or null if the frames are anything else have not arrived or find no memory. */
-    WriteSeries.@Nullable Candidate next() {
+    /** Runs some of the first statements, perhaps none, and returns how many. */
+    int runIn(WriteSeries series) {
+        try {
+            return series.run(this::next);
+        } catch (MinitableException failure) {
+            if (failsAtParse()) {
+                // It was meant to replace the unnamed statement, which no Bind may now find.
+                prepared.remove("");
+            }
+            throw failure;
+        }
+    }
+
+    private boolean failsAtParse() {
+        List<Frame> unanswered = framesTaken == 1 ? List.of(first) : connection.peek(1);
+        return !unanswered.isEmpty() && unanswered.getFirst().type() == Frame.PARSE;
+    }
+
+    /** The next statement, or null if the frames are anything else, have not arrived or find no memory. */
+    private WriteSeries.@Nullable Candidate next() {
         Message message = read();
         Prepared parsed = null;
         if (message instanceof Message.Parse parse && parse.name().isEmpty()) {

@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.core.Rate;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
@@ -147,9 +148,13 @@ public final class StatementContext {
     /** The same, if the query reads a user's table. Others must work while a tablet is down. */
     void awaitEarlierWrites(BoundQuery query) {
         if (!session.transaction().sentWrites().areSettled()
-                && Trees.scans(query.relation()).stream().anyMatch(scan -> scan.table() instanceof Table.Stored)) {
+                && readsStoredTable(query)) {
             awaitEarlierWrites();
         }
+    }
+
+    private static boolean readsStoredTable(BoundQuery query) {
+        return Trees.scans(query.relation()).stream().anyMatch(scan -> scan.table() instanceof Table.Stored);
     }
 
     public QueryContext queryContext() {
@@ -202,6 +207,7 @@ public final class StatementContext {
         Rows rows = Rows.of(
                 () -> {
                     result.release().ifPresent(this::send);
+                    markIfAging(result);
                     return result.next();
                 },
                 result::close);
@@ -211,12 +217,19 @@ public final class StatementContext {
         } else if (!areRowsPutOff) {
             // That judges the answer for the last time, so that the one notice below is true of it.
             rows = Rows.of(result::next, result::close).readAhead();
+            markIfAging(result);
         }
         result.notices().forEach(this::send);
         result.watermark()
                 .ifPresent(watermark ->
                         session.settings().publish(KnownSettings.LAST_WATERMARK, Long.toString(watermark)));
         return rows;
+    }
+
+    private void markIfAging(QueryResult result) {
+        if (result.watermark().isPresent()) {
+            session.connection().output().markAging();
+        }
     }
 
     private void send(Notice notice) {
@@ -237,6 +250,16 @@ public final class StatementContext {
             items.add(new Query.Item(new Expression.Cast(expressions.get(i), name), null));
         }
         return Binder.bindQuery(Query.select(items, List.of(), null), namespace, parameters);
+    }
+
+    /** {@link #values} reads the source, and an estimate would pass for exact in the statement that gets them. */
+    public void requireNoReadPastSample(BoundQuery arguments) {
+        Rate sample = session.settings().reads().sample();
+        if (sample != null && !sample.isWhole() && readsStoredTable(arguments)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "an argument cannot read a table while minitable.sample is set",
+                    "Put the subquery into the prepared statement.");
+        }
     }
 
     public List<@Nullable Object> values(BoundQuery bound) {

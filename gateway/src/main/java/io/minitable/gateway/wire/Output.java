@@ -58,6 +58,7 @@ public final class Output {
     private ByteBuf buffer = Unpooled.buffer(INITIAL_BYTES);
     private int lengthIndex;
     private boolean holdsBack;
+    private boolean isAging;
 
     Output(Sink sink) {
         this.sink = sink;
@@ -203,6 +204,19 @@ public final class Output {
         }
         buffer.writeByte(0);
         setLength();
+    }
+
+    /** The statement that is being answered says how old its rows are, so they must not wait for the next one. */
+    public void markAging() {
+        isAging = true;
+    }
+
+    /** Ends a statement's answer, or a page of it. */
+    public void endAnswer() {
+        if (isAging) {
+            isAging = false;
+            flush();
+        }
     }
 
     /** Sends what has gathered, and waits while the client is far behind in reading. */
