@@ -13,6 +13,9 @@ values, and moves a condition without columns to one side of a join.
 `ALL` is computed once. A correlated subquery with a call uses its outer row's number (`DrawForEachRow`). A condition without columns is computed
 above the join (`Draws`). A common table with a call is computed once.
 
+A later tester found that `format('%1$s/%1$s', gen_random_uuid())` drew twice, and that `array_length` of a drawn array could be 0. DuckDB's `nullif` repeats its
+argument, and the lambdas of `array_remove`, `array_replace` and `array_positions` drew for each element. All those now get the drawn value as a parameter.
+
 **Cost.** A join under such a condition runs at the gateway, not on the shards (not measured).
 
 **Test.** `SameAsPostgresTest.eachVolatileCallIsDrawnOnceForEachRow`, and `theUsesOfACommonTableAgree`.

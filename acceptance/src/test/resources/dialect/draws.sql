@@ -25,3 +25,8 @@ select count(distinct url) > 0.9 * (select count(*) from docs) from (select url 
 select count(*) from (select floor(random() * 3) + 1 k, count(*) from docs group by floor(random() * 3)) t where k between 1 and 3
 select count(distinct k) from (select floor(random() * 3) k from docs group by floor(random() * 3)) t
 select bool_and(x >= before) from (select x, lag(x) over () before from (select random() x from mixed order by random()) s) t
+select count(*) from (select format('%1$s/%2$s/%1$s/%2$s/%3$s', gen_random_uuid(), random(), (select 1)) x from mixed) t where split_part(x, '/', 1) <> split_part(x, '/', 3) or split_part(x, '/', 2) <> split_part(x, '/', 4) or split_part(x, '/', 1) = split_part(x, '/', 2)
+select count(*) from mixed where array_length(array_remove(array[floor(random() * 2)::int], 0), 1) = 0
+select count(*) from mixed where cardinality(array_remove(array[0, 1], floor(random() * 2)::int)) <> 1
+select count(*) from mixed where cardinality(array_positions(array[0, 1], floor(random() * 2)::int)) <> 1
+select count(*) from mixed where array_replace(array[0, 0], 0, floor(random() * 2)::int)::text not in ('{0,0}', '{1,1}')

@@ -356,3 +356,8 @@ select id, r = any (array[0.1, 3.25]), r <> all ('{0.1,100}'::numeric[]), r = an
 select lang, lang, count(*), grouping(lang) from docs d group by rollup (1, 2)
 select status + 1 a, status + 1 b, count(*) from docs d group by cube (a, b)
 select id, (d || ' 10:00:00.123456789')::timestamp from mixed m where d > '2000-01-01' order by id
+select id from mixed m where string_to_array(t, ' ') between '{a}' and '{p}' order by id
+select id from mixed m where array[s, id] > '{0}' and array[s, id] < '{9,9}' order by id
+select '1e-45'::real::text, '3e-45'::real::text, '5e-324'::float8::text, '1e-323'::float8::text, '1.4e-44'::real::text, '-1e-45'::real::text
+select coalesce(array[n], array[n * 0.5])::numeric(20, 6)[]::text, (array[id]::numeric(10, 1)[] || 1.5)::text from mixed m order by id
+select x::text from (select array[n * 0.5] x from mixed m except select array[n] from mixed m) t

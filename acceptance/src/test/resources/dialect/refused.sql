@@ -49,3 +49,15 @@ select v::char(3) from mixed intersect select v::char(5) from mixed
 select case when count(*) > 1000000 then set_config('timezone', 'Asia/Tokyo', false) end from mixed
 select set_config('timezone', 'Asia/Tokyo', false) where false
 explain select set_config('timezone', 'Asia/Tokyo', false)
+select id from mixed where (id, s) = (select id, s from mixed where id = 1)
+select id from mixed where (id, s) < (select 3, 4)
+select (case when id > 2 then array[n] else array[n * 0.5] end)::text from mixed
+select (case when id > 2 then array[1.5] else array[1.25] end)::text from mixed
+select coalesce(array[id], array[n])::text from mixed
+select (coalesce(array[n], array[n * 0.5]))[1]::text from mixed
+select (array[id] || 1.5)::text from mixed
+select (array[1.5] || array[n * 0.5])::text from mixed
+select (lag(array[n], 1, array[n * 0.5]) over (order by id))::text from mixed
+select x::text from (select array[n] x from mixed union all select array[n * 0.5] from mixed) t
+select x::text from (select array[1.5] x union select array[1.25]) t
+select x::text from (values (array[1.5]), (array[1.25])) t (x)

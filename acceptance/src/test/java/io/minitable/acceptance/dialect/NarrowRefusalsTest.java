@@ -28,6 +28,7 @@ class NarrowRefusalsTest {
                 "UPDATE narrow SET s = (SELECT ARRAY[id, n] FROM narrow WHERE id = 1)::text",
                 "INSERT INTO narrow VALUES (1) ON CONFLICT (id) DO UPDATE SET s = (SELECT ARRAY[id, n] FROM narrow WHERE id = 1)::text",
                 "UPDATE narrow SET s = array_to_string(na || 1.234, ',')",
+                "UPDATE narrow SET (s, n) = (SELECT 'a', 1)",
                 "SELECT array_cat(na, ARRAY[1.234])::text FROM narrow",
                 "SELECT set_config('application_name', 'a', true) LIMIT 0",
                 "SELECT '3 hours'::interval day"

@@ -68,7 +68,13 @@ class OuterRowsTest extends BesidePostgres {
             "SELECT id, x FROM buyers, LATERAL (SELECT coalesce(credit, 7) x) own");
 
     private static final List<String> USES = List.of(
-            "x", "x::text", "x * 2 + 0.5", "x || '!'", "json_build_object('v', x)::text", "round(x, 20)", "x::text = '0'");
+            "x",
+            "x::text",
+            "x * 2 + 0.5",
+            "x || '!'",
+            "json_build_object('v', x)::text",
+            "round(x, 20)",
+            "x::text = '0'");
 
     private static final List<String> PLACES = List.of(
             "SELECT id, (SELECT %2$s) FROM (%1$s) q",

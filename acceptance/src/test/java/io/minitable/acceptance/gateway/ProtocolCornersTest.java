@@ -26,7 +26,9 @@ class ProtocolCornersTest {
     @Test
     void aBatchThatFailsLeavesNoEarlierUnnamedStatement() throws Exception {
         TestCluster.shared()
-                .execute("CREATE TABLE rebound (id integer PRIMARY KEY, n integer)", "INSERT INTO rebound VALUES (1, 0), (2, 0)");
+                .execute(
+                        "CREATE TABLE rebound (id integer PRIMARY KEY, n integer)",
+                        "INSERT INTO rebound VALUES (1, 0), (2, 0)");
         try (Wire wire = new Wire(TestCluster.shared())) {
             wire.send(Wire.query("SET minitable.batch_order = by_key")).readThrough('Z');
             String update = parse("UPDATE rebound SET n = n + 1 WHERE id = 1");

@@ -2,12 +2,12 @@ package io.minitable.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import io.minitable.acceptance.TestCluster;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A name is not applied to rows from before it was given. */
 class RenamesAndOldRowsTest {
@@ -48,7 +48,8 @@ class RenamesAndOldRowsTest {
             for (int step = 1; step < steps.size(); step++) {
                 sql.run(steps.getString(step).replace("%", table));
             }
-            assertThat(sql.rows("SELECT sum(v) FROM " + table + " TABLESAMPLE BERNOULLI (100)")).isEqualTo("5");
+            assertThat(sql.rows("SELECT sum(v) FROM " + table + " TABLESAMPLE BERNOULLI (100)"))
+                    .isEqualTo("5");
 
             sql.run("SET minitable.max_staleness = '1h'; SET minitable.read_at = " + written);
             sql.refuses("55000", "SELECT sum(v) FROM " + table);

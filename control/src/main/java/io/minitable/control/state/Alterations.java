@@ -1,7 +1,5 @@
 package io.minitable.control.state;
 
-import io.minitable.protocol.SchemaDescriptorOrBuilder;
-import java.util.Map;
 import io.minitable.core.Column;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -10,12 +8,14 @@ import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.Rename;
 import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.SchemaDescriptorOrBuilder;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Views;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Renames tables and changes their columns. No row changes: a column keeps its position, its type and what its absent cells mean. */
 final class Alterations {

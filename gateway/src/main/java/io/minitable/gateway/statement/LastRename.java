@@ -62,7 +62,8 @@ record LastRename(long micros) {
                         && micros != 0
                         && String.valueOf(failure.getMessage()).contains(Long.toString(micros))
                 ? SqlState.TOO_STALE.error(
-                        "the watermark is from before a table or a column of this query was renamed or replaced, at " + micros,
+                        "the watermark is from before a table or a column of this query was renamed or replaced, at "
+                                + micros,
                         "Try again, in a new transaction. minitable.samples shows each sample's watermark.")
                 : failure;
     }

@@ -1,9 +1,9 @@
 package io.minitable.gateway.statement;
 
-import io.minitable.core.Rate;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Requester;
 import io.minitable.gateway.settings.KnownSettings;
@@ -147,8 +147,7 @@ public final class StatementContext {
 
     /** The same, if the query reads a user's table. Others must work while a tablet is down. */
     void awaitEarlierWrites(BoundQuery query) {
-        if (!session.transaction().sentWrites().areSettled()
-                && readsStoredTable(query)) {
+        if (!session.transaction().sentWrites().areSettled() && readsStoredTable(query)) {
             awaitEarlierWrites();
         }
     }

@@ -48,6 +48,12 @@ final class ComparisonBinder {
     }
 
     Scalar compare(String operator, Expression left, Expression right) {
+        if (left instanceof Row row
+                && row.fields().size() > 1
+                && right instanceof Subquery subquery
+                && subquery.kind() == SubqueryKind.SCALAR) {
+            throw Errors.unsupported("comparing a row with a subquery", "Use IN, or put the comparison inside EXISTS.");
+        }
         return compare(operator, fields(left), fields(right));
     }
 

@@ -1,10 +1,9 @@
 package io.minitable.sql.digits;
 
 import com.google.common.collect.Streams;
-import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
@@ -30,7 +29,8 @@ import java.util.stream.Stream;
  */
 public final class LostScales {
     private static final Set<String> PICKING = Set.of("percentile_disc", "mode", "any_value");
-    private static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "sign", "trim_scale", ArrayFunctions.WITH_SCALE);
+    private static final Set<String> ROUNDING =
+            Set.of("round", "trunc", "floor", "ceil", "sign", "trim_scale", ArrayFunctions.WITH_SCALE);
 
     private final Variables variables;
     private final Set<Variable> lost = new HashSet<>();
@@ -42,9 +42,10 @@ public final class LostScales {
     public static void check(Relation query, Variables variables) {
         var scales = new LostScales(variables);
         Relation _ = new OuterDigits(variables, Effort.PLAIN, operator -> {
-            scales.follow(operator);
-            return operator;
-        }).rewrite(query);
+                    scales.follow(operator);
+                    return operator;
+                })
+                .rewrite(query);
     }
 
     private void follow(Relation operator) {

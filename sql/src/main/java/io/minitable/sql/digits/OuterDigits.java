@@ -77,7 +77,8 @@ record OuterDigits(Variables variables, Effort effort, UnaryOperator<Relation> r
     private static Relation marked(Relation rows, Map<Variable, Scalar> marks) {
         return marks.isEmpty()
                 ? rows
-                : Trees.replaceAll(rows, part -> part instanceof Variable outer ? marks.getOrDefault(outer, part) : part);
+                : Trees.replaceAll(
+                        rows, part -> part instanceof Variable outer ? marks.getOrDefault(outer, part) : part);
     }
 
     private Relation withRecipes(Relation rows, Set<Variable> used, Map<Variable, Scalar> marks) {

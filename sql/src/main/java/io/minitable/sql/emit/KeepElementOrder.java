@@ -1,23 +1,17 @@
 package io.minitable.sql.emit;
 
-import io.minitable.sql.tree.Relation.With;
-import io.minitable.sql.tree.Relation.Raw;
-import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.emit.RowOrder.Placed;
-import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.Query.SetOperator;
+import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Raw;
 import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Unnest;
-import io.minitable.sql.tree.Relation.Values;
-import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Relation.With;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Subquery;
@@ -25,7 +19,6 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -84,21 +77,26 @@ final class KeepElementOrder {
         if (found == null) {
             return new With(with.name(), definition, rewrite(with.body()));
         }
-        List<Variable> keys = found.order().stream().map(key -> (Variable) key.value()).toList();
+        List<Variable> keys =
+                found.order().stream().map(key -> (Variable) key.value()).toList();
         List<Binding> columns = new ArrayList<>();
         keys.forEach(key -> columns.add(variables.bind("position", key)));
         columns.addAll(Binding.passThrough(definition.columns()));
         Relation body = Trees.rewrite(
                 with.body(),
-                operator -> operator instanceof Raw use && use.sql().equals(with.name()) ? sorted(use, keys) : operator);
+                operator ->
+                        operator instanceof Raw use && use.sql().equals(with.name()) ? sorted(use, keys) : operator);
         return new With(with.name(), new Project(found.rows(), columns), rewrite(body));
     }
 
     private Relation sorted(Raw use, List<Variable> keys) {
-        List<Variable> own =
-                keys.stream().map(key -> variables.create("position", key.type())).toList();
-        Raw rows = new Raw(use.sql(), Stream.concat(own.stream(), use.columns().stream()).toList());
-        return Widening.hidden(use, new Sort(rows, own.stream().map(RowOrder::ascending).toList()));
+        List<Variable> own = keys.stream()
+                .map(key -> variables.create("position", key.type()))
+                .toList();
+        Raw rows = new Raw(
+                use.sql(), Stream.concat(own.stream(), use.columns().stream()).toList());
+        return Widening.hidden(
+                use, new Sort(rows, own.stream().map(RowOrder::ascending).toList()));
     }
 
     private Scalar inOrder(Scalar part) {

@@ -1,6 +1,5 @@
 package io.minitable.sql.emit;
 
-import io.minitable.sql.tree.Relation.With;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -15,9 +14,8 @@ import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Unnest;
 import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Relation.With;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
@@ -62,7 +60,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
             case Limit(Sort sort, long _, long _) when ofAnyRows -> Optional.of(numbered(rows, sort.keys()));
             case Limit limit ->
                 placed(limit.input())
-                        .map(found -> new Placed(new Limit(found.sorted(), limit.count(), limit.offset()), found.order));
+                        .map(found ->
+                                new Placed(new Limit(found.sorted(), limit.count(), limit.offset()), found.order));
             case Windowing windowing when ofAnyRows -> byOwnNumbers(windowing);
             case Filter filter ->
                 placed(filter.input())
@@ -92,8 +91,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
     private boolean hasOrder(Relation rows) {
         return Trees.contains(
                 rows,
-                operator -> isLateralSet(operator)
-                        || (operator instanceof Sort && (ofAnyRows || isCorrelated(operator))));
+                operator ->
+                        isLateralSet(operator) || (operator instanceof Sort && (ofAnyRows || isCorrelated(operator))));
     }
 
     private static boolean isCorrelated(Relation rows) {

@@ -1,12 +1,12 @@
 package io.minitable.sql.emit;
 
-import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
 import java.util.List;
 

@@ -136,7 +136,11 @@ final class LogicFunctions {
     /** Settling is slow, and can only matter for values that are nearly equal. */
     private static String comparison(Invocation call) {
         String plain = "({0} " + call.name() + " {1})";
-        if (!call.argument(0).type().isFloatingNumeric()) {
+        if (call.argument(0).type().kind().isArray() && call.name().matches("[<>]=?")) {
+            // DuckDB would merge two bounds into a BETWEEN, which it cannot compute for lists.
+            return Template.fill(
+                    "invoke(lambda one, other: one " + call.name() + " other, {0}, {1})", comparable(call));
+        } else if (!call.argument(0).type().isFloatingNumeric()) {
             return Template.fill(plain, comparable(call));
         }
         return call.fill("CASE WHEN abs({0} - {1}) > 1e-12 * abs({1}) OR {0} = {1} THEN " + plain + " ELSE "

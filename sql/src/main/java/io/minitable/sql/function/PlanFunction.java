@@ -70,7 +70,7 @@ public enum PlanFunction {
     VALUE_BUCKET(call -> "(" + Template.fill(PlanFunction.DOUBLE_CODE, call.fill("CAST({0} AS DOUBLE)")) + " >> "
             + call.sql().getLast() + ")"),
     /** The first argument, a volatile call. The second is its number in the statement, so that no two calls are equal. */
-    DRAW("invoke(lambda drawn, number: drawn, {0}, {1})"),
+    DRAW(Template.DRAW + ", number: drawn, {0}, {1})"),
     /** Of a fixed numeric without its point: what is left by a divisor, given as text, and then by a modulus. */
     LIMB("CAST(replace(CAST({0} AS VARCHAR), '.', '') AS HUGEINT) // CAST({1} AS HUGEINT) % {2}"),
     /** True. It marks a use of a common table. */

@@ -7,10 +7,13 @@ import io.minitable.sql.value.PgType;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and inspects expressions outside of any session, for those who rewrite a bound tree. */
@@ -110,10 +113,26 @@ public final class Scalars {
 
     /** An expression that uses a value several times, and yet computes it once if it is volatile. */
     public static Scalar using(Scalar value, UnaryOperator<Scalar> expression) {
-        if (!isVolatile(value)) {
-            return expression.apply(value);
+        return usingAll(List.of(value), once -> expression.apply(once.getFirst()));
+    }
+
+    /** The same for several values. */
+    static Scalar usingAll(List<Scalar> values, Function<List<Scalar>, Scalar> expression) {
+        if (values.stream().noneMatch(Scalars::isVolatile)) {
+            return expression.apply(values);
         }
-        Scalar body = expression.apply(new Scalar.Raw("once", List.of(), value.type()));
-        return new Scalar.Raw("invoke(lambda once: {1}, {0})", List.of(value, body), body.type());
+        List<String> names = new ArrayList<>();
+        List<String> holes = new ArrayList<>();
+        List<Scalar> once = new ArrayList<>();
+        for (Scalar value : values) {
+            holes.add("{" + (names.size() + 1) + "}");
+            names.add("once" + names.size());
+            once.add(new Scalar.Raw(names.getLast(), List.of(), value.type()));
+        }
+        Scalar body = expression.apply(once);
+        return new Scalar.Raw(
+                "invoke(lambda " + String.join(", ", names) + ": {0}, " + String.join(", ", holes) + ")",
+                Stream.concat(Stream.of(body), values.stream()).toList(),
+                body.type());
     }
 }

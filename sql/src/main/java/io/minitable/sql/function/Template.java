@@ -15,7 +15,11 @@ public final class Template {
     private static final Pattern VOLATILE = Pattern.compile("random\\(|uuid|java_clock");
     private static final Pattern STRING = Pattern.compile("'[^']*'");
     private static final Pattern NULL_BRANCH = Pattern.compile("nullif\\(|(THEN|ELSE) NULL|NULL THEN");
+    private static final Pattern REPEATING = Pattern.compile("(?<!invoke\\()lambda |nullif\\(|split_part\\(");
     private static final int MAX_REPEATED_CHARACTERS = 80;
+
+    /** The start of the SQL of every volatile call. */
+    static final String DRAW = "invoke(lambda drawn";
 
     private Template() {}
 
@@ -32,7 +36,7 @@ public final class Template {
     /**
      * An argument that the template repeats is passed through a lambda unless it is short, so that it is evaluated once
      * and nested calls do not double the text at each level. DuckDB allows no subquery inside a lambda, so those are
-     * passed through too.
+     * passed through too. So is a draw that DuckDB would repeat, for each element of a list or inside one of its macros.
      */
     public static String fill(String template, List<String> arguments) {
         String sql = substituted(template, arguments);
@@ -64,6 +68,11 @@ public final class Template {
         Set<Integer> shared = new TreeSet<>();
         IntStream.range(0, uses.length)
                 .filter(index -> uses[index] > 1 && isCostly(arguments.get(index)))
+                .forEach(shared::add);
+        IntStream.range(0, uses.length)
+                .filter(index -> uses[index] > 0
+                        && arguments.get(index).contains(DRAW)
+                        && REPEATING.matcher(template).find())
                 .forEach(shared::add);
         if (!shared.isEmpty() || template.contains("lambda ")) {
             IntStream.range(0, uses.length)

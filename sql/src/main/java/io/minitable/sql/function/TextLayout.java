@@ -30,11 +30,15 @@ final class TextLayout {
         } else if (!(arguments.getFirst() instanceof Constant(String layout, var _))) {
             throw Errors.unsupported("format with a layout that is not a constant");
         } else {
-            return filled(typing, layout, arguments);
+            List<Scalar> texts = arguments.stream()
+                    .skip(1)
+                    .map(value -> TextFunctions.output(typing, value))
+                    .toList();
+            return Scalars.usingAll(texts, once -> filled(typing, layout, once));
         }
     }
 
-    private static Scalar filled(Typing typing, String layout, List<Scalar> arguments) {
+    private static Scalar filled(Typing typing, String layout, List<Scalar> texts) {
         List<Scalar> parts = new ArrayList<>(List.of(Constant.text("")));
         int position = 0;
         for (Matcher part = FORMAT_PART.matcher(layout); part.find(); ) {
@@ -45,10 +49,10 @@ final class TextLayout {
             position = part.group(1) == null
                     ? position + 1
                     : Integer.parseInt(part.group(1).replace("$", ""));
-            if (position < 1 || position >= arguments.size()) {
+            if (position < 1 || position > texts.size()) {
                 throw SqlState.INVALID_PARAMETER_VALUE.error("too few arguments for format()");
             }
-            Scalar text = formatted(typing, part.group(3), TextFunctions.output(typing, arguments.get(position)));
+            Scalar text = formatted(typing, part.group(3), texts.get(position - 1));
             parts.add(
                     part.group(2) == null
                             ? text

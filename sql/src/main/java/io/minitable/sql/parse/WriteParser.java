@@ -94,6 +94,11 @@ final class WriteParser {
         }
         tokens.expect("=");
         Expression value = queries.expressions().expression();
+        if (columns.size() > 1
+                && value instanceof Expression.Subquery subquery
+                && subquery.kind() == Expression.SubqueryKind.SCALAR) {
+            throw Errors.unsupported("assigning a subquery to several columns", "Write a subquery for each.");
+        }
         List<Expression> values = value instanceof Expression.Row row ? row.fields() : List.of(value);
         if (values.size() != columns.size()) {
             throw Errors.syntax("number of columns does not match number of values");

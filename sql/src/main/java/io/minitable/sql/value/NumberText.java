@@ -1,9 +1,11 @@
 package io.minitable.sql.value;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -87,11 +89,23 @@ final class NumberText {
     }
 
     static String formatDouble(double value) {
-        return formatFloating(value, Double.toString(value), DOUBLE_DIGITS);
+        String shortest = Math.abs(value) < Double.MIN_NORMAL
+                ? orOneDigit(value, Double.toString(value), Double::parseDouble)
+                : Double.toString(value);
+        return formatFloating(value, shortest, DOUBLE_DIGITS);
     }
 
     static String formatFloat(float value) {
-        return formatFloating(value, Float.toString(value), FLOAT_DIGITS);
+        String shortest = Math.abs(value) < Float.MIN_NORMAL
+                ? orOneDigit(value, Float.toString(value), Float::parseFloat)
+                : Float.toString(value);
+        return formatFloating(value, shortest, FLOAT_DIGITS);
+    }
+
+    /** Java prints two digits at least, though one can tell the smallest floats apart. */
+    private static String orOneDigit(double value, String text, ToDoubleFunction<String> parse) {
+        String digit = new BigDecimal(value).round(new MathContext(1)).toString();
+        return value != 0 && parse.applyAsDouble(digit) == value ? digit : text;
     }
 
     /** Java finds the shortest digits; PostgreSQL differs only in where it puts the exponent. */
