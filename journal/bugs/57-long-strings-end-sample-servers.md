@@ -9,9 +9,9 @@ counted values and the ties of top lists. The column of an extreme's results is 
 then takes the usual way: the reserve, and after that DuckDB in its capped process.
 
 A hundred `max(rpad(…))` in one query ended a server too, since each derived column was bounded and their sum was not. Long derived columns now count as the query's memory, a block's may take 96 MB together,
-and only two threads at a time make one. A function that gives strings is first called for 64 rows, to learn how many fit in a reply. That costs a call or two for each block; not timed.
+and only two threads at a time make one. A function that gives strings is first called for 64 rows, to learn how many fit in a reply. The dictionaries that running queries hold are bounded together, since 40 queries filled the heap with those that the cache had let go of. That costs a call or two for each block; not timed.
 
-**What is left.** In the case that showed it, on a busy machine, DuckDB had not finished after a minute, and the query ended with `53000`; both servers lived. The dictionaries of derived strings are bounded for each query, but not for all together. A query that ends one server is still sent to the next: a gateway cannot tell
+**What is left.** In the case that showed it, on a busy machine, DuckDB had not finished after a minute, and the query ended with `53000`; both servers lived. A query that ends one server is still sent to the next: a gateway cannot tell
 that from a server that was killed, whose queries must go on.
 
 **Cost.** An addition for each string read; not timed.

@@ -206,6 +206,53 @@ class CrowdsTest {
                 .isEqualTo(Integer.toString(IntStream.range(300, 420).sum()));
     }
 
+    @Test
+    void clientsThatStopReadingHoldNothingThatOthersWaitFor() throws SQLException, IOException {
+        cluster.execute("CREATE TABLE returned (id integer PRIMARY KEY)");
+        try (Wire reader = new Wire(cluster);
+                Wire writer = new Wire(cluster)) {
+            reader.send(Wire.query("SELECT i, 'padding' /*" + " ".repeat(7_000_000)
+                            + "*/ FROM generate_series(1, 100000000) i"))
+                    .readThrough('D');
+            writer.send(
+                            Wire.parse("INSERT INTO returned SELECT generate_series(1, 5000) RETURNING id"),
+                            Wire.BIND,
+                            "E\0\0\0\0\1",
+                            Wire.FLUSH)
+                    .readThrough('s');
+
+            LocalNode gateway = cluster.node("gateway-1");
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat(Stream.of("statements", "changes", "returned"))
+                            .allSatisfy(use ->
+                                    assertThat(usedBytes(gateway, use)).as(use).isZero()));
+            assertThat(usedBytes(gateway, "kept")).isPositive();
+        }
+    }
+
+    @Test
+    void aViewCountsByItsText() throws SQLException, IOException {
+        cluster.execute("CREATE VIEW long_view AS SELECT i, length('%s') FROM generate_series(1, 100000000) i"
+                .formatted("x".repeat(500_000)));
+        try (Wire reader = new Wire(cluster)) {
+            reader.send(Wire.query("SELECT * FROM long_view")).readThrough('D');
+
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat(usedBytes(cluster.node("gateway-1"), "kept"))
+                            .isGreaterThan(5_000_000));
+        }
+    }
+
+    private static double usedBytes(LocalNode node, String use) {
+        return node.fetch("/metrics")
+                .orElseThrow()
+                .lines()
+                .filter(line -> line.startsWith("minitable_memory_used_bytes") && line.contains("use=\"" + use + "\""))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .findAny()
+                .orElseThrow();
+    }
+
     private static String wideTable(String name, String type) {
         return IntStream.range(0, 1500)
                 .mapToObj(column -> "c" + column + " " + type)

@@ -98,7 +98,10 @@ final class Session implements Shortcut.Ending {
                 ? state.connection().nextUnless(shortcut)
                 : state.connection().next();
         isReady = false;
-        state.connection().whileWaiting(activity::check);
+        state.connection().whileWaiting(() -> {
+            activity.check();
+            memory.park();
+        });
         return frame;
     }
 

@@ -21,16 +21,23 @@ final class StatementMemory {
     /** The same for a part of a bound tree. A short text can have very many, by stars, views and common tables. */
     private static final long BYTES_FOR_A_PART = 120;
 
-    private static final int FIRST_TREE_GROWTH = 8;
+    /** What a tree that has waited may grow by, before it can be refused. */
+    private static final int TREE_SLACK_BYTES = 1536 << 10;
+
+    /** Once a statement runs, only its tree is left. */
+    private static final long SHARE_LEFT_TO_KEEP = BYTES_FOR_A_CHARACTER / PreparedStatements.BYTES_PER_CHARACTER;
 
     private final Claim claim;
+    private final Claim parked;
     private final SessionSettings settings;
     private final Activity activity;
     private long heldBytes;
     private long treeBytes;
+    private long parkedBytes;
 
     StatementMemory(MemoryAccount memory, SessionSettings settings, Activity activity) {
         this.claim = memory.claim(Use.STATEMENTS);
+        this.parked = memory.claim(Use.KEPT);
         this.settings = settings;
         this.activity = activity;
     }
@@ -66,8 +73,8 @@ final class StatementMemory {
             return;
         }
         if (Use.STATEMENTS.isSmall(heldBytes)) {
-            cancellation.obtain(claim, FIRST_TREE_GROWTH * treeBytes);
-            heldBytes = FIRST_TREE_GROWTH * treeBytes;
+            cancellation.obtain(claim, treeBytes + TREE_SLACK_BYTES);
+            heldBytes = treeBytes + TREE_SLACK_BYTES;
         } else {
             claim.require(treeBytes, "this statement");
             heldBytes = treeBytes;
@@ -88,7 +95,19 @@ final class StatementMemory {
         return hasRoom;
     }
 
+    /** For a wait for the client, which may be long. What it holds then counts as kept, for which nobody waits. */
+    void park() {
+        long bytes = parkedBytes + heldBytes / SHARE_LEFT_TO_KEEP;
+        if (!Use.STATEMENTS.isSmall(heldBytes) && parked.tryResize(bytes)) {
+            parkedBytes = bytes;
+            heldBytes = 0;
+            claim.close();
+        }
+    }
+
     void release() {
+        parkedBytes = 0;
+        parked.close();
         heldBytes = 0;
         treeBytes = 0;
         claim.close();

@@ -9,6 +9,7 @@ import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -17,20 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows that a statement has written, and computes its RETURNING list from them as the client reads. */
 final class Returning implements Rows {
-    /** Less than for sending, since a batch stays for as long as the client takes. */
-    private static final int BATCH_BYTES = 512 << 10;
+    /** So small that a portal which is left unread holds nothing that others wait for, unless its rows are large. */
+    private static final int BATCH_BYTES = 16 << 10;
+
+    /** While there is spare memory, so many are computed together. */
+    private static final int MAX_BATCHES_AT_ONCE = 32;
 
     private final StatementContext context;
     private final BoundWrite write;
     private final Spool written;
     private final Claim claim;
+    private final Claim spare;
     private Rows batch = () -> null;
 
     Returning(StatementContext context, BoundWrite write) {
         this.context = context;
         this.write = write;
         this.written = new Spool(context.services().spools(), context.services().memory(), BATCH_BYTES);
-        this.claim = context.services().memory().claim(Use.CHANGES);
+        this.claim = context.services().memory().claim(Use.RETURNED);
+        this.spare = context.services().memory().claim(Use.SPARE);
     }
 
     /** Whether the list can be computed from the key, the commit timestamp and these columns. */
@@ -62,9 +68,9 @@ final class Returning implements Rows {
             return row;
         }
         batch.close();
-        context.cancellation().obtain(claim, 2 * written.heapBytes(1));
+
         List<@Nullable Object[]> rows = Rows.map(
-                written.takeBatch(),
+                takeChanges(),
                 change -> Rows.ofScan(write.table().schema(), change.key(), change.returnedRow(), change.timestamp()));
         List<Scalar> outputs = write.returning().stream().map(Binding::value).toList();
         List<Scalar.Variable> inputs = write.target().columns();
@@ -79,8 +85,25 @@ final class Returning implements Rows {
         return batch.next();
     }
 
+    private List<Change> takeChanges() {
+        long batchBytes = 2 * written.heapBytes(1);
+        spare.close();
+        context.cancellation().obtain(claim, batchBytes);
+        List<Change> changes = new ArrayList<>(written.takeBatch());
+        for (int more = 1;
+                more < MAX_BATCHES_AT_ONCE
+                        && changes.size() < Spool.BATCH_ROWS
+                        && !written.isEmpty()
+                        && spare.tryResizeLeavingRoom(more * batchBytes);
+                more++) {
+            changes.addAll(written.takeBatch());
+        }
+        return changes;
+    }
+
     @Override
     public void close() {
+        spare.close();
         claim.close();
         batch.close();
         written.close();

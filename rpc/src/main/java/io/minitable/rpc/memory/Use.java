@@ -17,8 +17,12 @@ public enum Use {
     LARGE_MESSAGES("large statements", 64, 0, 16 << 20),
     /** The trees and parameters of running statements. */
     STATEMENTS("this statement", 4, 256 << 10),
-    /** Changes on their way to tablets, and back to {@code RETURNING}. */
+    /** Long lines of {@code COPY} that have found no spare memory. */
+    LINES("the long lines of this COPY", 8, 0),
+    /** Changes on their way to tablets. */
     CHANGES("the rows to be written", 8, 128 << 10),
+    /** Rows that have been written, for {@code RETURNING}. They do not wait behind those that have not. */
+    RETURNED("the rows to be returned", 8, 384 << 10),
     /** Rows that a write has read, to make changes of them. */
     OLD_ROWS("the rows to be changed", 8, 256 << 10),
     /** Rows that have been taken from a spool, and are being read. */

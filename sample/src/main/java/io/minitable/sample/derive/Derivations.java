@@ -27,6 +27,7 @@ public final class Derivations {
 
     /** It costs nothing until it is given work. */
     public QueryDeriver open() {
-        return new QueryDeriver(cache, scratch, new Evaluator(workers, longResults, evaluated, cache.maxEntryBytes()));
+        return new QueryDeriver(
+                cache, scratch, longResults, new Evaluator(workers, longResults, evaluated, cache.maxEntryBytes()));
     }
 }

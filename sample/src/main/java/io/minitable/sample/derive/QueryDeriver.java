@@ -21,11 +21,12 @@ import java.util.function.Supplier;
 
 /** One query's deriver, which chooses for each block between a look-up table and a result of the block's own. */
 public final class QueryDeriver implements Deriver, QuerySession {
-    /** How many of the largest dictionaries a query's expressions may have together. */
+    /** How many of the largest dictionaries all running queries may hold together. */
     private static final int MAX_DICTIONARIES = 4;
 
     private final DerivedCache cache;
     private final Scratch.Pool scratch;
+    private final LongResults longResults;
     private final Evaluator evaluator;
 
     /** So that an expression has one dictionary for the whole query, even if it is evicted meanwhile. */
@@ -33,7 +34,8 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     private final Map<Step, Object> steps = new ConcurrentHashMap<>();
 
-    QueryDeriver(DerivedCache cache, Scratch.Pool scratch, Evaluator evaluator) {
+    QueryDeriver(DerivedCache cache, Scratch.Pool scratch, LongResults longResults, Evaluator evaluator) {
+        this.longResults = longResults;
         this.cache = cache;
         this.scratch = scratch;
         this.evaluator = evaluator;
@@ -73,9 +75,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
         List<BlockColumn> inputs = new ArrayList<>();
         derivation.variables.forEach(variable -> inputs.add(source.variable(variable, wanted)));
         Computed computed = compute(derivation, inputs, source, wanted);
-        // The cache may have let go of them.
-        if (derivations.values().stream().mapToLong(Derivation::sizeBytes).sum()
-                > MAX_DICTIONARIES * cache.maxEntryBytes()) {
+        if (!longResults.hasRoomFor(this, derivations.values(), MAX_DICTIONARIES * cache.maxEntryBytes())) {
             throw new Unsupported("long results");
         }
         return computed;
@@ -141,8 +141,16 @@ public final class QueryDeriver implements Deriver, QuerySession {
         evaluator.cancel(reason);
     }
 
+    /** Lets go of all that it has derived, for a query that is now run in another way. */
+    public void forget() {
+        longResults.forget(this);
+        derivations.clear();
+        steps.clear();
+    }
+
     @Override
     public void close() {
         cancel();
+        longResults.forget(this);
     }
 }

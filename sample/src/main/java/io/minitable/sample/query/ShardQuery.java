@@ -108,6 +108,7 @@ final class ShardQuery implements PageSource<ShardSession> {
     private QueryPage fallBack(ShardSession session, Fragment fragment, ShardView rows, Unsupported cause) {
         results = null;
         requireNonNull(execution).close();
+        session.deriver().forget();
         engines.countFallback(cause);
         return page(FallbackQuery.firstPage(session.worker(), fragment, rows));
     }

@@ -24,6 +24,7 @@ final class Budget {
     private final Nesting nesting = new Nesting();
     private final IdentityHashMap<Scalar, Integer> sizes = new IdentityHashMap<>();
     private final IntConsumer report;
+    private int expectedParts;
     private int reportedSteps;
     private int steps;
     private int sources;
@@ -44,7 +45,15 @@ final class Budget {
         }
         if (steps - reportedSteps >= STEPS_BETWEEN_REPORTS) {
             reportedSteps = steps;
-            report.accept(steps);
+            report.accept(Math.max(steps, expectedParts));
+        }
+    }
+
+    /** Notes a text that is about to be parsed, as that of a view, by the most parts that it can have. */
+    void expectText(int characters) {
+        expectedParts += characters / 2;
+        if (expectedParts >= STEPS_BETWEEN_REPORTS) {
+            report.accept(Math.max(steps, expectedParts));
         }
     }
 

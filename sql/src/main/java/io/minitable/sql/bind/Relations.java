@@ -87,6 +87,7 @@ final class Relations {
     }
 
     private Output expand(ViewDescriptor view) {
+        context.budget().expectText(view.getSql().length());
         ViewDescriptor outer = inside;
         inside = view;
         try {
