@@ -19,9 +19,10 @@ always for text, as `COPY` does, would store `NA` from files that quote everythi
 
 **Faults of the fix,** which an independent tester (a model) found. A full row above the header was dropped if it had a word for a number or began like a label, where it used to be
 refused. Such a line is a row again. And a quoted value that ended in a line break was taken for joined rows; that now takes two lines.
-One space after a comma, in any of the lines, hid stray quotes. Now each line must fit the columns when it is parted at all commas or only at those without a space, and one later line in the second way.
+One space after a comma, in any of the lines, hid stray quotes. A first mend still wanted every line to fit, so one short or odd row hid them all. Now only the two lines with the quotes must fit. Then it takes
+plain numbers in their columns of numbers, or later lines that fit when they are parted at the commas without a space.
 
-**What is left.** Stray quotes join rows if every later line needs a comma with a space after it to be a row, in a file whose header has none: that is how a quoted letter looks, and the file is valid CSV.
+**What is left.** Stray quotes join rows if the table has no numbers to judge by, and the later lines are rows only by commas with a space after them, or most are no rows. That is how a quoted letter looks, and the file is valid CSV.
 A last row such as `Total Recall` and a title such as `Report,,` stop the import and name their option, as the manual says: they cannot be told from `Total bytes` and from a row with only a key. A gzipped file with zeros after its end is refused.
 A row above the header is still skipped if only one of its values is filled, and that has a space or a blank line below it. It is
 byte for byte what a spreadsheet writes for a title, so nothing can tell them apart.

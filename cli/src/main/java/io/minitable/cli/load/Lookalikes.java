@@ -108,15 +108,22 @@ final class Lookalikes {
         }
     }
 
-    /** Text often holds commas and semicolons, with a space after each. So some later line must be parted by the others alone. */
+    /**
+     * The lines with the quotes must fit the columns, whatever lies between. Text often holds commas and semicolons, with a space
+     * after each, so it also takes numbers in their places, or later lines that are parted without such a space.
+     */
     private boolean looksLikeRows(List<String> lines) {
         Splitter atAll = Splitter.on(delimiter);
-        if (!delimiter.equals(",") && !delimiter.equals(";")) {
-            return lines.stream().allMatch(line -> atAll.splitToList(line).size() >= columns);
-        }
+        boolean isCommon = delimiter.equals(",") || delimiter.equals(";");
         Splitter atTight = isPadded ? atAll : Splitter.onPattern(delimiter + "(?! )");
-        Predicate<String> fitsTightly = line -> shape.fits(atTight.splitToList(line));
-        return lines.stream().allMatch(fitsTightly.or(line -> shape.fits(atAll.splitToList(line))))
-                && lines.stream().skip(1).anyMatch(fitsTightly);
+        Predicate<String> isRow = line ->
+                isCommon ? shape.fits(atTight.splitToList(line)) : atAll.splitToList(line).size() >= columns;
+        Predicate<String> mayBeRow = isRow.or(line -> shape.fits(atAll.splitToList(line)));
+        List<String> ends = List.of(lines.getFirst(), lines.getLast());
+        long laterRows = lines.stream().skip(1).filter(isRow).count();
+        return ends.stream().allMatch(mayBeRow)
+                && (2 * laterRows >= lines.size() - 1
+                        || (laterRows > 0 && lines.stream().allMatch(mayBeRow))
+                        || ends.stream().map(atAll::splitToList).allMatch(shape::hasItsNumbers));
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.cli.load;
 
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -31,6 +32,17 @@ final class RowShape {
     boolean fits(List<String> values) {
         return values.size() >= names.size()
                 && IntStream.range(0, values.size()).allMatch(field -> fits(field, values.get(field)));
+    }
+
+    /** Whether some columns are of numbers, and the values have a plain number for each. */
+    boolean hasItsNumbers(List<String> values) {
+        List<Integer> fields = IntStream.range(0, names.size())
+                .filter(field -> target.holdsNumbers(names.get(field)))
+                .boxed()
+                .toList();
+        return !fields.isEmpty()
+                && fits(values)
+                && fields.stream().allMatch(field -> Doubles.tryParse(values.get(field).strip()) != null);
     }
 
     private boolean fits(int field, String value) {
