@@ -8,6 +8,9 @@
 
 **Fix.** Each statement takes the role's present ceilings, and a ceiling stands in for any value above it. The session keeps its own choice, which holds again if the ceiling is lifted.
 
+**A gap in the fix,** which an independent tester (a model) found. Prepared lookups and batches run without the dispatcher, and kept their old plans and limits. They now take the ceilings with each new catalog
+(`aNewCeilingBindsAPreparedLookup`).
+
 **Rejected.** Refusing each statement of a session that is above a new ceiling. A pool's connections would fail until someone ended them, where a new login simply gets the ceiling.
 
 **Cost.** A comparison of two small maps for each statement; not timed.

@@ -1,5 +1,7 @@
 package io.minitable.acceptance.gateway;
 
+import java.sql.PreparedStatement;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -106,6 +108,24 @@ class RoleLimitsTest {
             early.refuses("57014", "SELECT pg_sleep(600)");
             cluster.execute("ALTER ROLE early RESET ALL");
             assertThat(early.rows("SHOW statement_timeout")).isEqualTo("19s");
+        }
+    }
+
+    @Test
+    void aNewCeilingBindsAPreparedLookup() throws SQLException {
+        cluster.execute("CREATE ROLE prepared_early LOGIN");
+        try (Sql early = logIn(0, "prepared_early", "minitable");
+                PreparedStatement lookup = early.connection().prepareStatement("SELECT id FROM limited WHERE id = ?")) {
+            lookup.setInt(1, -1);
+            for (int run = 0; run < 10; run++) {
+                lookup.executeQuery().close();
+            }
+
+            cluster.execute("ALTER ROLE prepared_early SET minitable.sample = '0.001%'");
+
+            for (int run = 0; run < 3; run++) {
+                assertThatThrownBy(lookup::executeQuery).hasMessageContaining("sample");
+            }
         }
     }
 

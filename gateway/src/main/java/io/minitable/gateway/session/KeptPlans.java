@@ -1,5 +1,6 @@
 package io.minitable.gateway.session;
 
+import io.minitable.gateway.login.Users;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.catalog.SessionNamespace;
@@ -96,7 +97,11 @@ final class KeptPlans {
         claim.close();
     }
 
-    private void dropIfStale(Catalog catalog) {
+    /** Also gives the session its role's present ceilings, since what is kept runs without the {@link Dispatcher}. */
+    void dropIfStale(Catalog catalog) {
+        if (catalog.version() != catalogVersion) {
+            Users.find(catalog, session.user()).ifPresent(session.settings()::follow);
+        }
         if (catalog.version() != catalogVersion
                 || !session.settings().snapshot().equals(settings)) {
             clear();

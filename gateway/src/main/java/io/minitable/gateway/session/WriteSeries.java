@@ -59,6 +59,7 @@ final class WriteSeries {
                 || !services.controllers().isCatalogCertain()) {
             return 0;
         }
+        plans.dropIfStale(services.cluster().catalog());
         var run = new Run();
         try {
             run.gather(candidates);
