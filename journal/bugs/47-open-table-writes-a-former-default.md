@@ -10,6 +10,7 @@
 
 **A fault of the fix,** which an independent tester (a model) found. The evaluator knows few functions, so even `current_date + 7` and `md5('x')` made every put of an open table fail with `0A000`.
 Such a default now goes to the server's engine worker, off the loop, and the request is screened again with its values (`DefaultEngine`). Teaching the evaluator more functions would have moved the edge, not removed it.
+Large defaults then overfilled a request, and its last rows were refused. The tablet now answers only for the first, and the client sends the others again (`largeDefaultsTakeSeveralRequests`).
 
 **Cost.** A default is bound once for each request. One that needs the engine takes a query for each request, and starts the worker if it is idle. Other requests of a Java client are copied once more. None of it is timed.
 

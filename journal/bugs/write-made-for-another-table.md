@@ -14,6 +14,7 @@ Deletes are exempt, so that `erase` can remove such a row that is already stored
 
 **Cost.** `writeAll` and its kin encode each row twice, on the caller's thread; not timed. `put`, `insert` and `update` do not.
 
-**Left.** Bytes of another table that are also a valid row of this one cannot be told apart.
+**Left.** Bytes of another table that are also a valid row of this one cannot be told apart. Cells past the table's last column are not looked at: refusing them,
+as the first fix did, kept a program from writing back a row that has a newer column (`aRowWithANewerColumnCanBeWrittenBack`).
 
 **Test.** `JavaClientTest.bytesThatWereMadeForAnotherTableAreThrownAtOnce`.

@@ -262,7 +262,7 @@ public final class TableSchema {
         return false;
     }
 
-    /** Whether each cell of the row or patch is as its column would store it. Bytes that it cannot read may fail instead. */
+    /** Whether each cell of the row or patch is as its column would store it, but for those of newer columns. Bytes that it cannot read may fail instead. */
     public boolean hasCellsOf(ByteString value, boolean isWholeRow) {
         RowValue.Cursor cells = new RowValue.Cursor(value.toByteArray());
         for (int position : cellColumns) {
@@ -274,7 +274,7 @@ public final class TableSchema {
                 }
             }
         }
-        return !cells.hasNext();
+        return true;
     }
 
     /** The row's values in column order. Cells of columns newer than this schema are left out. */

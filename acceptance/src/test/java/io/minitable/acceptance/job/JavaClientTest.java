@@ -141,6 +141,32 @@ class JavaClientTest {
     }
 
     @Test
+    void largeDefaultsTakeSeveralRequests() throws SQLException {
+        Table table = create("client_large_default");
+        cluster.execute("ALTER TABLE client_large_default ADD COLUMN filler text DEFAULT repeat(md5('x'), 1000)");
+
+        Futures.all(table.writeAll(IntStream.range(0, 1_000)
+                        .mapToObj(id -> Write.put(table.key(id), table.schema().valueOf(List.of(id, "", 0))))
+                        .toList()))
+                .join();
+
+        assertThat(cluster.value("SELECT sum(length(filler)) FROM client_large_default"))
+                .isEqualTo("32000000");
+    }
+
+    @Test
+    void aRowWithANewerColumnCanBeWrittenBack() throws SQLException {
+        Table table = create("client_written_back");
+        cluster.execute("ALTER TABLE client_written_back ADD COLUMN added text");
+        cluster.execute("INSERT INTO client_written_back VALUES (1, 'sql', 0, 'kept')");
+        Row row = table.get(table.key(1)).join().orElseThrow();
+
+        table.write(Write.put(row.key(), row.value())).join();
+
+        assertThat(cluster.value("SELECT added FROM client_written_back")).isEqualTo("kept");
+    }
+
+    @Test
     void bytesThatWereMadeForAnotherTableAreThrownAtOnce() throws SQLException {
         cluster.execute(
                 "CREATE TABLE client_links (url text, n bigint, weight bigint NOT NULL, PRIMARY KEY (url, n))",
@@ -155,7 +181,7 @@ class JavaClientTest {
                 Write.put(Key.of("a", "b"), value),
                 Write.insert(Key.of("a", 1L, 2L), value),
                 Write.put(key, ByteString.EMPTY),
-                Write.put(key, pages.schema().valueOf(List.of("a", "t", "eng"))),
+                Write.put(key, pages.schema().valueOf(List.of("a", "longer than a number", "eng"))),
                 Write.update(key, pages.schema().patchOf(Map.of(1, "longer than a number"))))) {
             List<Write> writes = List.of(Write.put(key, value), foreign);
             for (ThrowingCallable giving : List.<ThrowingCallable>of(

@@ -335,7 +335,11 @@ class ImportTest {
                 file("rows in quotes", "f.csv", "url,page_title\na,\"Hi\nb,x, y\nc,bye\"\n", "pass --no-quotes"),
                 file("rows in quotes", "f.csv", "url,page_title\na,\"Hi\nb, x\nc,bye\"\n", "pass --no-quotes"),
                 file("rows in quotes", "f.csv", "url,page_title\na,\"Hi, Ada\nc,bye\"\n", "pass --no-quotes"),
-                file("padded rows in quotes", "f.csv", "url,page_title,score\na,\"Hi, 1\nc, bye\",2\n", "pass --no-quotes"),
+                file(
+                        "padded rows in quotes",
+                        "f.csv",
+                        "url,page_title,score\na,\"Hi, 1\nc, bye\",2\n",
+                        "pass --no-quotes"),
                 file("a short row in quotes", "f.csv", "url,page_title\na,\"Hi\nb\nc,bye\"\n", "pass --no-quotes"),
                 file("a short row in quotes", "f.tsv", "url\tpage_title\na\t\"Hi\nb\nc\tbye\"\n", "pass --no-quotes"),
                 file("rows in quotes", "f.csv", "score;url\n1;\"Hi\n2;bye\"\n", "pass --no-quotes"),

@@ -116,8 +116,9 @@ final class Lookalikes {
         Splitter atAll = Splitter.on(delimiter);
         boolean isCommon = delimiter.equals(",") || delimiter.equals(";");
         Splitter atTight = isPadded ? atAll : Splitter.onPattern(delimiter + "(?! )");
-        Predicate<String> isRow = line ->
-                isCommon ? shape.fits(atTight.splitToList(line)) : atAll.splitToList(line).size() >= columns;
+        Predicate<String> isRow = line -> isCommon
+                ? shape.fits(atTight.splitToList(line))
+                : atAll.splitToList(line).size() >= columns;
         Predicate<String> mayBeRow = isRow.or(line -> shape.fits(atAll.splitToList(line)));
         List<String> ends = List.of(lines.getFirst(), lines.getLast());
         long laterRows = lines.stream().skip(1).filter(isRow).count();

@@ -42,7 +42,8 @@ final class RowShape {
                 .toList();
         return !fields.isEmpty()
                 && fits(values)
-                && fields.stream().allMatch(field -> Doubles.tryParse(values.get(field).strip()) != null);
+                && fields.stream()
+                        .allMatch(field -> Doubles.tryParse(values.get(field).strip()) != null);
     }
 
     private boolean fits(int field, String value) {

@@ -1,9 +1,9 @@
 package io.minitable.gateway.session;
 
-import io.minitable.gateway.login.Users;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.catalog.SessionNamespace;
+import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.KeyRead;
 import io.minitable.gateway.statement.ResultColumns;

@@ -28,11 +28,20 @@ final class Screening {
         return each(request, mutation -> Mutations.removes(mutation) ? mutation : refused(mutation, Refusal.DISK_FULL));
     }
 
-    /** For a sender that may know the table by its earlier columns. */
+    /** For a sender that may know the table by its earlier columns. If the defaults are large, it is to send the last writes again. */
     static WriteRequest forColumns(WriteRequest request, TableSchema schema, AddedColumns added) {
         // Half of the room is left for the longer headers.
         int spareBytes = (WriteService.MAX_REQUEST_BYTES - request.getSerializedSize()) / 2;
-        return each(request, new Screening(schema, added, spareBytes)::fit);
+        var screening = new Screening(schema, added, spareBytes);
+        WriteRequest.Builder fitted = request.toBuilder().clearMutations();
+        for (Mutation mutation : request.getMutationsList()) {
+            Mutation fit = screening.fit(mutation);
+            if (fit.getRefusal() == Refusal.NO_DEFAULT && screening.spareBytes < spareBytes) {
+                break;
+            }
+            fitted.addMutations(fit);
+        }
+        return fitted.build();
     }
 
     private Mutation fit(Mutation mutation) {
