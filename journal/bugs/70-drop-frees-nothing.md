@@ -15,6 +15,9 @@
 
 **Tried.** Steps beside RocksDB's own attempts. After each that does not fit it sleeps a second, and deletes no new file meanwhile, so the steps filled the disk. Its attempts now wait.
 
+**A regression of the fix.** Another tester saw 227 statements refused with "the disk is full" on a busy server with 58 GB free. The store gave one answer both for "no step fits" and for
+"no longer behind", and the janitor read it by a health that was 50 ms old. The store now says by itself that it cannot catch up, and only if it is still behind after it has found no step (`ReclaimTest`).
+
 **Considered.** Only counting a store that cannot compact as full. Deletes would then never free anything, and a drop might not free enough to go on.
 
 **Cost.** Steps run one at a time and rewrite rows more often, so a nearly full server takes writes more slowly (not measured).

@@ -107,13 +107,12 @@ final class Janitor {
     }
 
     private void compact() {
-        boolean wasBehind = keeper.isBehind();
         track(worker.call(keeper.store()::compact)).whenComplete((result, failure) -> {
-            noneFits = wasBehind && result == Store.Compaction.NONE_FITS;
+            noneFits = result == Store.Compaction.CANNOT_CATCH_UP;
             switch (result) {
                 case DONE -> compact();
                 case LEFT_TO_THE_STORE -> loop.schedule(COMPACTION_PAUSE.dividedBy(5), this::compact);
-                case NONE_FITS -> {
+                case NONE_FITS, CANNOT_CATCH_UP -> {
                     // Deletes free nothing while they are in memory.
                     keeper.flushIfFull();
                     loop.schedule(COMPACTION_PAUSE, this::watch);

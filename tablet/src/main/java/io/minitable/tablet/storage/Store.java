@@ -30,8 +30,10 @@ public interface Store extends StoreReader, AutoCloseable {
         DONE,
         /** Its own are under way, or fit. */
         LEFT_TO_THE_STORE,
-        /** There is no room for any, or nothing to merge. */
-        NONE_FITS
+        /** None is needed, or none fits, and no write waits for one. */
+        NONE_FITS,
+        /** Writes wait for one, and there is no room for it. */
+        CANNOT_CATCH_UP
     }
 
     /**

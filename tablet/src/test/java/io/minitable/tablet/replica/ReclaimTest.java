@@ -17,6 +17,7 @@ import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.StoreHealth;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,29 @@ class ReclaimTest {
         assertThat(attempts.get() - 1)
                 .as("attempts after the one that ran out of room")
                 .isPositive();
+    }
+
+    @Test
+    void aStoreThatIsBehindCountsAsFullOnlyIfItLacksRoom() {
+        assertThat(isFullWhileBehind(Store.Compaction.NONE_FITS))
+                .as("full, after the store had just caught up and fell behind again")
+                .isFalse();
+        assertThat(isFullWhileBehind(Store.Compaction.CANNOT_CATCH_UP)).isTrue();
+    }
+
+    private static boolean isFullWhileBehind(Store.Compaction answer) {
+        MemoryStore memory = new MemoryStore();
+        Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> switch (method.getName()) {
+            case "health" -> new StoreHealth(StoreHealth.Backlog.HIGH, "much", true, false, 0, 0, 0, 0, 1L << 40);
+            case "compact" -> answer;
+            default -> method.invoke(memory, arguments);
+        });
+        World world = new World(1);
+        VirtualProcess process = world.start("tablet", Settings.defaults());
+        StoreKeeper keeper = new StoreKeeper(process, store, TabletSettings.read(Settings.defaults()));
+        keeper.watch(() -> {}, keeper::flush);
+        world.runFor(Duration.ofSeconds(2));
+        return keeper.isDiskFull();
     }
 
     @Test

@@ -117,6 +117,9 @@ final class Compactor {
                         && !RocksTuning.isCrowded(
                                 tree.levels().getFirst().files().size());
                 step = step(database, space, _ -> true, onlyInDebt);
+                if (step == Store.Compaction.NONE_FITS && behind && store.isBehind(space)) {
+                    step = Store.Compaction.CANNOT_CATCH_UP;
+                }
             } else {
                 database.allowCompactions(space, true);
                 step = behind ? Store.Compaction.LEFT_TO_THE_STORE : Store.Compaction.NONE_FITS;
@@ -124,7 +127,9 @@ final class Compactor {
             if (step == Store.Compaction.DONE) {
                 return step;
             }
-            result = step == Store.Compaction.NONE_FITS ? result : step;
+            if (step != Store.Compaction.NONE_FITS && result != Store.Compaction.LEFT_TO_THE_STORE) {
+                result = step;
+            }
         }
         return result;
     }

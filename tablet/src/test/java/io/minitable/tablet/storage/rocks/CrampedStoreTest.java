@@ -152,6 +152,14 @@ class CrampedStoreTest {
     }
 
     @Test
+    void aStoreThatIsBehindWithoutAnyRoomCannotCatchUp() {
+        fill(50, 0);
+        await().atMost(PATIENCE).until(() -> store.compact() == Store.Compaction.CANNOT_CATCH_UP);
+        freeBytes.set(1000 * MB);
+        assertThat(store.compact()).isNotEqualTo(Store.Compaction.CANNOT_CATCH_UP);
+    }
+
+    @Test
     void deletedRowsFreeTheirSpaceOnAFullDisk() {
         fill(20, 5 * MB);
         long before = fileBytes();
