@@ -11,6 +11,7 @@ ahead, a run's inputs, the sides of joins and merged distinct values count too. 
 
 **Cost.** While memory is short, more queries use the disk or DuckDB; not timed.
 
-**Left.** A cursor on a sample, or on a filtered scan, still fetches its whole result before its first row. Of 900 that began at once on a busy machine, 53 got `72000`.
+**Left.** A cursor on a sample, or on a filtered scan, still fetches its whole result before its first row. Of 900 that began at once on a busy machine, 53 got `72000`. A page of the source is decoded whole, the one that is read ahead too. On an overloaded machine, where one
+cursor on rows with arrays of 10,000 elements took 6 s, none of 300 had its first ten rows after 80 s; the gateway lived.
 
 **Test.** `CrowdsTest.threeHundredAnalystsPageAtOnce`. Its case on the source passed before too.

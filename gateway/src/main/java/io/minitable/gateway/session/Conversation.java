@@ -3,6 +3,7 @@ package io.minitable.gateway.session;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.PooledSettings;
+import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.RowSender;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Conversation {
     /** An unnamed statement stays until the next, which in an idle session is long. So the tree of a longer one may go. */
     private static final int MAX_KEPT_UNNAMED_CHARACTERS = 16 << 10;
+
+    /** The unnamed portal may wait for memory before it runs, and arrays take many times the bytes that they came in. */
+    private static final int MAX_KEPT_UNNAMED_VALUE_BYTES = 256 << 10;
 
     private final Services services;
     private final SessionState session;
@@ -162,7 +166,13 @@ final class Conversation {
         Prepared statement = prepared.get(bind.statement());
         Portal portal = portalOf(bind, statement);
         long treeBytes = bind.portal().isEmpty() ? 0 : PreparedStatements.BYTES_PER_CHARACTER * statement.textLength();
-        portals.add(bind.portal(), portal, false, treeBytes + portal.parameterBytes());
+        long parameterBytes = portal.parameterBytes();
+        if (bind.portal().isEmpty() && parameterBytes > MAX_KEPT_UNNAMED_VALUE_BYTES) {
+            Clock clock = session.clock();
+            portal.keepOnly(() -> decode(bind, statement, clock));
+            parameterBytes = InParallel.sizeBytes(bind.parameters().toArray());
+        }
+        portals.add(bind.portal(), portal, false, treeBytes + parameterBytes);
         if (!bind.statement().isEmpty() && !bind.parameters().isEmpty()) {
             var _ = plans.keep(statement);
         }
@@ -180,13 +190,17 @@ final class Conversation {
         if (statement.columns() != null) {
             bind.resultFormats().requireFits(statement.columns().size(), "columns");
         }
-        Clock clock = session.clock();
+        return new Portal(null, decode(bind, statement, session.clock()), bind.resultFormats(), statement);
+    }
+
+    private static Parameters decode(Message.Bind bind, Prepared statement, Clock clock) {
+        List<PgType> types = statement.parameterTypes();
         List<@Nullable Object> values = new ArrayList<>(types.size());
         for (int i = 0; i < types.size(); i++) {
             values.add(bind.parameterFormats()
                     .decode(i, types.get(i), bind.parameters().get(i), clock));
         }
-        return new Portal(null, statement.with(values), bind.resultFormats(), statement);
+        return statement.with(values);
     }
 
     private void describe(Message.Describe describe) {

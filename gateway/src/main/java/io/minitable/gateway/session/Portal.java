@@ -1,6 +1,7 @@
 package io.minitable.gateway.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
@@ -10,14 +11,17 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.fetch.Cancellation;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
+import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters, and what is left of its rows once it has started. A cursor is one too. */
 final class Portal implements AutoCloseable {
     private final Cancellation cancellation = new Cancellation();
     private @Nullable Statement statement;
-    private final Parameters parameters;
+    private Supplier<Parameters> parameters;
+    private long parameterBytes = -1;
     private final Formats formats;
     private final @Nullable Prepared prepared;
     private @Nullable List<Table.Field> columns;
@@ -29,7 +33,7 @@ final class Portal implements AutoCloseable {
     /** With {@code prepared}, the columns are known already and must stay as they are, and the statement is taken from it when it is needed. */
     Portal(@Nullable Statement statement, Parameters parameters, Formats formats, @Nullable Prepared prepared) {
         this.statement = statement;
-        this.parameters = parameters;
+        this.parameters = () -> parameters;
         this.formats = formats;
         this.prepared = prepared;
         this.columns = prepared == null ? null : prepared.columns();
@@ -50,15 +54,25 @@ final class Portal implements AutoCloseable {
     }
 
     Parameters parameters() {
-        return parameters;
+        return parameters.get();
+    }
+
+    /** Lets the values of its parameters go when the heap is short. The decoder gives them again. */
+    void keepOnly(Supplier<Parameters> decoder) {
+        parameterBytes = parameterBytes();
+        SoftReference<Parameters> decoded = new SoftReference<>(parameters());
+        parameters = () -> requireNonNullElseGet(decoded.get(), decoder);
     }
 
     List<@Nullable Object> values() {
-        return requireNonNull(parameters.values());
+        return requireNonNull(parameters().values());
     }
 
     long parameterBytes() {
-        return parameters.values() == null ? 0 : InParallel.sizeBytes(values().toArray());
+        if (parameterBytes < 0) {
+            parameterBytes = parameters().values() == null ? 0 : InParallel.sizeBytes(values().toArray());
+        }
+        return parameterBytes;
     }
 
     Formats formats() {
