@@ -17,6 +17,9 @@ public enum SystemError {
     /** ENOSPC and EDQUOT. */
     FULL_DISK(28, 122),
 
+    /** ENOENT. */
+    MISSING(2),
+
     /** ENOMEM, EACCES, ENFILE and EMFILE: they say nothing of what a file holds. */
     DENIED(12, 13, 23, 24);
 

@@ -33,6 +33,23 @@ class HungStoreTest {
     }
 
     @Test
+    void aStoreThatCannotReadAFileGivesUpItsLeadersAndKeepsItsRows() {
+        cluster.write(puts(0, 10, "a"));
+        Server failing = cluster.leader(0);
+        failing.memory().setUnreadable(true);
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.leader(0)).isNotEqualTo(failing);
+        cluster.write(puts(10, 20, "a"));
+        assertThat(failing.role.isHealthy()).isFalse();
+        assertThat(failing.holding(0)).isNotNull();
+
+        failing.memory().setUnreadable(false);
+        cluster.until(failing.role::isHealthy);
+        cluster.awaitSameRows(0, failing);
+    }
+
+    @Test
     void whenEveryStoreHangsTheLeaderStays() {
         Server leader = cluster.leader(0);
         cluster.servers.forEach(server -> server.memory().setBacklogged(true));

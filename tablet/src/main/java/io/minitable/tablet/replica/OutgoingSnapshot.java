@@ -40,6 +40,9 @@ final class OutgoingSnapshot implements SnapshotSource {
             try {
                 return read();
             } catch (StoreException e) {
+                if (e.kind() == StoreException.Kind.UNREADABLE) {
+                    throw e.forReader();
+                }
                 // A corrupt store is reset without waiting for its transfers, whose receivers then start again.
                 throw e.kind() == StoreException.Kind.CLOSED
                         ? SqlState.UNAVAILABLE.error("the store was closed or reset under the snapshot")

@@ -252,7 +252,8 @@ public final class Recollections {
         file(destroyed, fate).whenComplete((_, failure) -> {
             if (failure != null) {
                 keeper.warn("Setting aside " + destroyed.recollection.getFileName(), failure);
-                if (MinitableException.from(failure).getCause() instanceof StoreException) {
+                if (MinitableException.from(failure).getCause() instanceof StoreException known
+                        && known.kind() != StoreException.Kind.UNREADABLE) {
                     destroyed.dropRows();
                 }
                 environment.loop().schedule(PATIENCE, () -> fileSoon(destroyed, fate));

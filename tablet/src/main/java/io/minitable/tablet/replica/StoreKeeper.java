@@ -137,7 +137,7 @@ public final class StoreKeeper {
         boolean wasStuck = isStuck();
         hangs.check(flushes > 0 && !stopped, health.backlog() != StoreHealth.Backlog.NONE && !isDiskFull());
         unwritableChecks = writable ? 0 : unwritableChecks + 1;
-        stoppedChecks = stopped && !isDiskFull() ? stoppedChecks + 1 : 0;
+        stoppedChecks = stopped && !isDiskFull() && !store.isUnreadable() ? stoppedChecks + 1 : 0;
         if (stoppedChecks > RESUME_CHECKS) {
             throw environment.halt(
                     "the disk filled up during a flush, and has room again: restart this node, which will recover from its log",
@@ -148,9 +148,12 @@ public final class StoreKeeper {
         }
     }
 
-    /** Whether the store hangs, has stopped, or has long taken no entries. */
+    /** Whether the store hangs, has stopped, cannot read a file, or has long taken no entries. */
     public boolean isStuck() {
-        return stopped || unwritableChecks > STUCK_CHECKS || !hungFor().isZero();
+        return stopped
+                || store.isUnreadable()
+                || unwritableChecks > STUCK_CHECKS
+                || !hungFor().isZero();
     }
 
     /** For how long the store's files have hung, or zero. */
@@ -199,7 +202,11 @@ public final class StoreKeeper {
     /** Whether committed entries can be applied without blocking or failing. */
     boolean canWrite() {
         asked = true;
-        return !closed && writable && !store.isCorrupt() && store.backlog() != StoreHealth.Backlog.FULL;
+        return !closed
+                && writable
+                && !store.isCorrupt()
+                && !store.isUnreadable()
+                && store.backlog() != StoreHealth.Backlog.FULL;
     }
 
     boolean isOpen() {
@@ -276,7 +283,7 @@ public final class StoreKeeper {
         }
     }
 
-    /** A full disk and a corrupt file are dealt with by {@link #poll}. */
+    /** A full disk and a corrupt or unreadable file are dealt with by {@link #poll}. */
     void haltUnlessWatched(String work, @Nullable Throwable failure) {
         if (failure != null
                 && !(MinitableException.from(failure).getCause() instanceof StoreException known

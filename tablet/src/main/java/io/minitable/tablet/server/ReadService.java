@@ -213,7 +213,7 @@ public final class ReadService {
                     if (error instanceof NotLeaderException || !replica.isServing()) {
                         return redirect.get();
                     }
-                    throw error;
+                    throw error.getCause() instanceof StoreException unread ? unread.forReader() : error;
                 });
     }
 
@@ -225,7 +225,7 @@ public final class ReadService {
             try {
                 return reader.apply(view);
             } catch (StoreException failure) {
-                throw SqlState.UNAVAILABLE.error("this replica cannot be read: " + failure.getMessage());
+                throw failure.forReader();
             }
         });
     }

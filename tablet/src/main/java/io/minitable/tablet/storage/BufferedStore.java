@@ -284,6 +284,11 @@ public final class BufferedStore implements Store {
         return store.isCorrupt();
     }
 
+    @Override
+    public boolean isUnreadable() {
+        return store.isUnreadable();
+    }
+
     /** While a run is being passed on, the last answer stands, as a new one would have to wait for it. */
     @Override
     public boolean acceptsWrites() {

@@ -14,6 +14,7 @@ public final class MemoryStore implements Store {
     private Contents current;
     private Contents flushed;
     private boolean corrupt;
+    private boolean unreadable;
     private boolean backlogged;
     private long rowReads;
     private Runnable beforeRead = () -> {};
@@ -48,6 +49,10 @@ public final class MemoryStore implements Store {
     /** Runs the check before each read that could wait for a real disk. */
     public void beforeEachRead(Runnable check) {
         beforeRead = check;
+    }
+
+    public void setUnreadable(boolean unreadable) {
+        this.unreadable = unreadable;
     }
 
     public void setBacklogged(boolean backlogged) {
@@ -179,6 +184,11 @@ public final class MemoryStore implements Store {
     @Override
     public boolean isCorrupt() {
         return corrupt;
+    }
+
+    @Override
+    public boolean isUnreadable() {
+        return unreadable;
     }
 
     @Override

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /**
  * An ordered store with atomic batches. One thread writes; any may read. Failures are thrown as
- * {@link StoreException}.
+ * {@link StoreException}. Its own gets and cursors wait for a read error to pass, and those of its snapshots do not.
  */
 public interface Store extends StoreReader, AutoCloseable {
     /** Applies all of the edits, or none if {@code edits} throws. Reads inside it do not see them. */
@@ -42,7 +42,7 @@ public interface Store extends StoreReader, AutoCloseable {
      */
     Compaction compact();
 
-    /** Blocks while it reads a little of some file. Returns what the files take, with those that are being written. */
+    /** Blocks while it reads a little of some file, and any that was unreadable. Returns what the files take, with those that are being written. */
     long probe();
 
     /** Blocks while it reads the next file in turn, and throws if a checksum is wrong. */
@@ -50,8 +50,11 @@ public interface Store extends StoreReader, AutoCloseable {
 
     StoreHealth health();
 
-    /** Whether a file has failed its checksum or could not be read, in a read or in the background. */
+    /** Whether a file has failed its checksum or has stayed unreadable, in a read or in the background. */
     boolean isCorrupt();
+
+    /** Whether a read has failed, and {@link #probe} has not been able to read its file since. */
+    boolean isUnreadable();
 
     /** False after a flush has run out of space, until the store has made up for it. For the thread that writes. */
     boolean acceptsWrites();

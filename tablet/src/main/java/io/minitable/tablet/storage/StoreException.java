@@ -10,8 +10,10 @@ public final class StoreException extends RuntimeException {
 
     /** What the node can do about a failure depends on its kind. */
     public enum Kind {
-        /** A file fails its checksum, cannot be read or is missing. */
+        /** A file fails its checksum, stays unreadable or is missing. */
         CORRUPT,
+        /** A read failed, which may pass. */
+        UNREADABLE,
         DISK_FULL,
         /** The store was closed or reset under a reader. */
         CLOSED,

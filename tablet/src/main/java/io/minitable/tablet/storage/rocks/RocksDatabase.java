@@ -8,6 +8,7 @@ import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -48,7 +50,8 @@ final class RocksDatabase implements AutoCloseable {
 
     /** RocksDB's own words for a file that is missing or cannot be read. After a failed write, the files that it lists are sound. */
     private static final Pattern FAILED_READ = Pattern.compile(
-            "(?i)while (pread|prefetching|reading file|stat a file|open a file for random read|opening (a )?file for sequentially)");
+            "(?i:while (?:pread|prefetching|reading file|stat a file|open a file for random read|opening (?:a )?file for sequentially))"
+                    + ".*/(\\d+\\.(?:sst|log|incoming)|[A-Z]+(?:-\\d+)?): ");
 
     private static final long UNLIMITED_BYTES = 1L << 60;
 
@@ -56,6 +59,8 @@ final class RocksDatabase implements AutoCloseable {
     private final Set<Action> releases = ConcurrentHashMap.newKeySet();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final Map<Space, Boolean> compacting = new EnumMap<>(Maps.toMap(List.of(Space.values()), _ -> true));
+    private final Path directory;
+    private final UnreadableFiles unreadable;
     private final RocksTuning tuning;
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions rowOptions;
@@ -71,6 +76,12 @@ final class RocksDatabase implements AutoCloseable {
 
     /** One that is damaged is only read, and is opened without checks. */
     RocksDatabase(Path directory, StoreOptions options, boolean isDamaged) {
+        this(directory, options, isDamaged, UnreadableFiles.PATIENCE);
+    }
+
+    RocksDatabase(Path directory, StoreOptions options, boolean isDamaged, Duration patience) {
+        this.directory = directory;
+        unreadable = new UnreadableFiles(patience);
         RocksLibrary.load();
         tuning = new RocksTuning(options);
         databaseOptions = tuning.database();
@@ -87,10 +98,20 @@ final class RocksDatabase implements AutoCloseable {
             rocks = isDamaged
                     ? RocksDB.openReadOnly(
                             databaseOptions.setParanoidChecks(false), directory.toString(), descriptors, families)
-                    : RocksDB.open(
-                            databaseOptions.setSstFileManager(files), directory.toString(), descriptors, families);
+                    : unreadable.outlast(() -> open(descriptors));
         } catch (RocksDBException e) {
             tuning.close();
+            throw translate(e);
+        } catch (StoreException e) {
+            tuning.close();
+            throw e;
+        }
+    }
+
+    private RocksDB open(List<ColumnFamilyDescriptor> descriptors) {
+        try {
+            return RocksDB.open(databaseOptions.setSstFileManager(files), directory.toString(), descriptors, families);
+        } catch (RocksDBException e) {
             throw translate(e);
         }
     }
@@ -142,7 +163,11 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     boolean corrupt() {
-        return corrupt;
+        return corrupt || unreadable.anyLost();
+    }
+
+    UnreadableFiles unreadable() {
+        return unreadable;
     }
 
     <T> T call(Call<T> call) {
@@ -185,6 +210,10 @@ final class RocksDatabase implements AutoCloseable {
 
     StoreException translate(RocksDBException e) {
         StoreException.Kind kind = kind(e);
+        Matcher read = FAILED_READ.matcher(String.valueOf(e.getMessage()));
+        if (kind == StoreException.Kind.UNREADABLE && read.find()) {
+            unreadable.note(directory.resolve(read.group(1)), String.valueOf(e.getMessage()));
+        }
         if (kind == StoreException.Kind.CORRUPT) {
             corrupt = true;
         }
@@ -199,12 +228,11 @@ final class RocksDatabase implements AutoCloseable {
         if (status.getSubCode() == Status.SubCode.NoSpace || SystemError.FULL_DISK.caused(failure)) {
             return StoreException.Kind.DISK_FULL;
         }
+        if (FAILED_READ.matcher(String.valueOf(failure.getMessage())).find()) {
+            return SystemError.MISSING.caused(failure) ? StoreException.Kind.CORRUPT : StoreException.Kind.UNREADABLE;
+        }
         return switch (status.getCode()) {
             case Corruption -> StoreException.Kind.CORRUPT;
-            case IOError ->
-                FAILED_READ.matcher(String.valueOf(failure.getMessage())).find()
-                        ? StoreException.Kind.CORRUPT
-                        : StoreException.Kind.OTHER;
             case ShutdownInProgress -> StoreException.Kind.CLOSED;
             default -> StoreException.Kind.OTHER;
         };

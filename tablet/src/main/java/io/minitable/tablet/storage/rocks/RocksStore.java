@@ -61,6 +61,7 @@ public final class RocksStore implements Store {
     private WriteBatch pending;
 
     private long ingestedFiles;
+    private volatile boolean stoppedByRead;
     private volatile RocksDatabase database;
     private String lastScrubbedFile = "";
 
@@ -111,12 +112,12 @@ public final class RocksStore implements Store {
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
         RocksDatabase open = database;
-        return open.call(rocks -> rocks.get(open.family(space), key));
+        return open.unreadable().outlast(() -> open.call(rocks -> rocks.get(open.family(space), key)));
     }
 
     @Override
     public StoreCursor cursor(Span span) {
-        return RocksCursor.open(database, null, span);
+        return new PatientCursor(snapshot(), span, database.unreadable());
     }
 
     @Override
@@ -193,6 +194,7 @@ public final class RocksStore implements Store {
 
     @Override
     public long probe() {
+        database.unreadable().retry();
         File[] files = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"));
         if (files == null || files.length == 0) {
             return 0;
@@ -300,15 +302,27 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public boolean isUnreadable() {
+        return database.unreadable().any();
+    }
+
+    @Override
     public boolean acceptsWrites() {
+        if (stoppedByRead && isUnreadable()) {
+            return false;
+        }
         // A write is the only way to learn of a failed flush: the Java binding throws before it calls a listener.
         try (WriteBatch nothing = new WriteBatch()) {
             database.run(rocks -> rocks.write(withoutLog, nothing));
+            stoppedByRead = false;
             return true;
         } catch (StoreException e) {
-            if (e.kind() == StoreException.Kind.OTHER) {
+            boolean failedRead = e.kind() == StoreException.Kind.UNREADABLE;
+            // After a compaction has failed to read, RocksDB takes no writes until a restart, though the file is sound.
+            if (e.kind() == StoreException.Kind.OTHER || (failedRead && stoppedByRead)) {
                 throw e;
             }
+            stoppedByRead = failedRead;
             return false;
         }
     }
@@ -328,6 +342,7 @@ public final class RocksStore implements Store {
         }
         database.close();
         DamagedStores.setAside(directory);
+        stoppedByRead = false;
         database = new RocksDatabase(directory, options);
     }
 

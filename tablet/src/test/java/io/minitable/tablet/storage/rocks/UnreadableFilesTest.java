@@ -1,15 +1,23 @@
 package io.minitable.tablet.storage.rocks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.minitable.core.SystemError;
+import io.minitable.tablet.storage.MemoryStore;
 import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreOptions;
+import io.minitable.tablet.storage.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,18 +30,70 @@ class UnreadableFilesTest {
     @TempDir
     Path folder;
 
+    /** A folder in a file's place fails every read. */
+    private Path unreadableFile() throws IOException {
+        return Files.createDirectory(folder.resolve("000912.sst"));
+    }
+
+    private static StoreException failedRead(RocksDatabase database, Path file) {
+        String message = "While pread offset 4096 len 4096: " + file + ": Input/output error";
+        return database.translate(
+                new RocksDBException(message, new Status(Status.Code.IOError, Status.SubCode.None, message)));
+    }
+
     @Test
-    void aSectorThatCannotBeReadCountsAsDamage() {
-        String message = "While pread offset 4096 len 4096: 000012.sst: Input/output error";
-        try (RocksDatabase database = new RocksDatabase(folder, SMALL)) {
-            assertThatThrownBy(() -> database.run(_ -> {
-                        throw new RocksDBException(
-                                message, new Status(Status.Code.IOError, Status.SubCode.None, message));
+    void aSectorThatStaysUnreadableCountsAsDamage() throws IOException {
+        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, Duration.ofMillis(1))) {
+            Path file = unreadableFile();
+            assertThatThrownBy(() -> database.unreadable().outlast(() -> {
+                        throw failedRead(database, file);
                     }))
-                    .isInstanceOf(StoreException.class);
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            failure -> assertThat(failure.kind()).isEqualTo(StoreException.Kind.CORRUPT));
 
             assertThat(database.corrupt()).as("the store counts as damaged").isTrue();
         }
+    }
+
+    @Test
+    void aReadErrorThatPassesIsNoDamage() throws IOException {
+        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, Duration.ofDays(1))) {
+            Path file = unreadableFile();
+            assertThat(failedRead(database, file).kind()).isEqualTo(StoreException.Kind.UNREADABLE);
+            database.unreadable().retry();
+            assertThat(database.unreadable().any()).isTrue();
+
+            Files.delete(file);
+            Files.write(file, new byte[3 << 20]);
+            database.unreadable().retry();
+            assertThat(database.unreadable().any()).isFalse();
+            assertThat(database.corrupt()).isFalse();
+        }
+    }
+
+    @Test
+    void aCursorGoesOnAfterAReadErrorWithoutMissingOrRepeatingARow() {
+        MemoryStore memory = new MemoryStore();
+        memory.write(batch ->
+                List.of("a", "a\0", "b").forEach(key -> batch.put(Space.ROWS, key.getBytes(UTF_8), new byte[1])));
+        StoreSnapshot failing = Reflection.newProxy(StoreSnapshot.class, (_, opening, spans) -> {
+            Object cursor = opening.invoke(memory.snapshot(), spans);
+            return Reflection.newProxy(StoreCursor.class, (_, method, arguments) -> {
+                if (method.getName().equals("next")) {
+                    throw new StoreException(StoreException.Kind.UNREADABLE, "a bad moment", null);
+                }
+                return method.invoke(cursor, arguments);
+            });
+        });
+        List<String> keys = new ArrayList<>();
+        Span all = new Span(Space.ROWS, new byte[0], new byte[] {-1});
+        try (StoreCursor cursor = new PatientCursor(failing, all, new UnreadableFiles(Duration.ofDays(1)))) {
+            for (; cursor.valid(); cursor.next()) {
+                keys.add(new String(cursor.key(), UTF_8));
+            }
+        }
+        assertThat(keys).containsExactly("a", "a\0", "b");
     }
 
     @Test
