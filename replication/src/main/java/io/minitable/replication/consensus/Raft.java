@@ -26,6 +26,7 @@ public final class Raft {
     private final List<Outgoing> outgoing = new ArrayList<>(0);
     private Role role;
     private int divergedTerm;
+    private boolean hasLeftASharedTerm;
 
     /** Its election in the present term, while nobody is known to have won. Slow disks give their votes after it has asked again. */
     private @Nullable Candidate election;
@@ -81,7 +82,7 @@ public final class Raft {
             case Message.Append append -> receive(from, append);
             case Message.Ack ack -> {
                 if (role instanceof Leader leader && ack.term() == log.term()) {
-                    leader.receive(from, ack);
+                    receive(leader, from, ack);
                 }
             }
             case Message.Ballot ballot -> receive(from.node(), ballot);
@@ -140,6 +141,19 @@ public final class Raft {
             case Leader leader -> leader.emit(output);
             case Follower follower -> follower.emit(output, appliedIndex);
             case Candidate _ -> {}
+        }
+    }
+
+    /**
+     * A member that has applied more than the leader has is of a lost history, whose entries may have this very term. It would
+     * acknowledge what it does not store, and win the next election. In a new term the logs differ, and this one is the later.
+     */
+    private void receive(Leader leader, Session from, Message.Ack ack) {
+        if (ack.appliedIndex() <= log.lastIndex()) {
+            leader.receive(from, ack);
+        } else if (!hasLeftASharedTerm) {
+            hasLeftASharedTerm = true;
+            stand(false, false);
         }
     }
 
