@@ -19,7 +19,7 @@ What no other replica can do for it (opening the store, and the reads of applyin
 
 **Cost.** A real bad sector keeps its server idle for a minute before it is rebuilt. RocksDB tells reads from writes only in the words of its messages, so a new version needs a look at them.
 
-**Left.** Read errors that last over a minute on every replica still set every store aside, and mending needs room for a second copy. If a compaction meets a passing error, RocksDB takes no more writes,
-so the server ends with 70 once the file reads again, and recovers from its log.
+**Left.** Read errors that last over a minute on every replica still set every store aside, and mending needs room for a second copy. If a flush or compaction meets a passing error, RocksDB takes no more writes,
+so the server ends with 70 once the file reads again, and recovers from its log when it is started. Under steady writes, two seconds of errors on all three servers ended all three. No test shows that, as it takes a fault inside RocksDB's own threads.
 
 **Test.** `UnreadableFilesTest` hands the store RocksDB's errors, `HungStoreTest` has the leaders, and `TabletQueryTest` has the query.

@@ -318,8 +318,13 @@ public final class RocksStore implements Store {
             return true;
         } catch (StoreException e) {
             boolean failedRead = e.kind() == StoreException.Kind.UNREADABLE;
-            // After a compaction has failed to read, RocksDB takes no writes until a restart, though the file is sound.
-            if (e.kind() == StoreException.Kind.OTHER || (failedRead && stoppedByRead)) {
+            if (failedRead && stoppedByRead) {
+                throw new StoreException(
+                        StoreException.Kind.OTHER,
+                        "a read error stopped a flush or compaction, and has passed: restart this node, which will recover from its log",
+                        e);
+            }
+            if (e.kind() == StoreException.Kind.OTHER) {
                 throw e;
             }
             stoppedByRead = failedRead;
