@@ -18,6 +18,10 @@ A sample, which first tries doubles, runs again if the terms of a difference can
 runs beside it. If that is over 10⁷ and 1,000 times the result, the query runs again with exact digits everywhere, and a `DISTINCT` sum fails with `22003`. That costs one more sum of doubles on the source and on whole samples, which was not timed.
 `SameAsPostgresTest.quotientsThatCancelInsideASumAreExact` shows it.
 
+A tester found that this made `sum(delta * ln(bytes))` 100 times slower, since many terms of both signs often cancel that far. The limit of 1,000 now holds only where the double is rounded or
+compared, on a sample or with `DISTINCT`. Elsewhere it is 10⁶, so a sum that is shown with the notice can be wrong from about its tenth digit
+(`NarrowRefusalsTest.aShownSumThatLosesFewDigitsIsNotWorkedOutAgain`).
+
 **Left.** Arrays of quotients are compared as doubles, now with the notice.
 
 **Tests.** In `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.

@@ -79,7 +79,10 @@ record PreparedQuery(
                 ? Effort.EVERYWHERE
                 : choice.origins().rates().isEmpty() ? Effort.AGGREGATES : Effort.FUNCTIONS;
         Relation checked = new CheckFloatSums(
-                        query.variables(), isCareful, sum -> !isEstimated && (!isCareful || sum.distinct()))
+                        query.variables(),
+                        isCareful,
+                        sum -> !isEstimated && (!isCareful || sum.distinct()),
+                        effort == Effort.FUNCTIONS && CheckFloatSums.leavesDoubles(estimates.relation()))
                 .apply(estimates.relation());
         return new PreparedQuery(
                 estimates,

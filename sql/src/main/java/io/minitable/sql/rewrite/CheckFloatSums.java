@@ -32,8 +32,25 @@ import java.util.stream.Stream;
  * </pre>
  *
  * @param isLeftToDoubles whether a sum of quotients should be exact, and is not worked out exactly in this run
+ * @param roundsDoubles whether this run rounds or compares the double of such a sum
  */
-public record CheckFloatSums(Variables variables, boolean testsEachRow, Predicate<Aggregate> isLeftToDoubles) {
+public record CheckFloatSums(
+        Variables variables, boolean testsEachRow, Predicate<Aggregate> isLeftToDoubles, boolean roundsDoubles) {
+    /** Roundings and comparisons allow for three lost digits. */
+    private static final double MOST_CANCELLED_IF_ROUNDED = 1e3;
+
+    /** What is shown comes with a notice. Many terms of both signs often lose three digits, and exact ones take a hundred times as long. */
+    private static final double MOST_CANCELLED_IF_SHOWN = 1e6;
+
+    /** Whether anything that is not approximate is made of a floating numeric. */
+    public static boolean leavesDoubles(Relation query) {
+        return Trees.containsScalar(
+                query,
+                part -> !part.type().isFloatingNumeric()
+                        && part.children().stream()
+                                .anyMatch(child -> child.type().isFloatingNumeric()));
+    }
+
     public Relation apply(Relation query) {
         return Trees.rewrite(query, operator -> switch (operator) {
             case Aggregation groups ->
@@ -92,7 +109,12 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow, Predicat
                 computed.add(variables.bind("size", sizeOf(fold.value())));
                 checks.put(
                         fold.variable(),
-                        Numbers.unlessCancelled(total, computed.getLast().variable()));
+                        Numbers.unlessCancelled(
+                                total,
+                                computed.getLast().variable(),
+                                roundsDoubles || function.distinct()
+                                        ? MOST_CANCELLED_IF_ROUNDED
+                                        : MOST_CANCELLED_IF_SHOWN));
             } else if (testsEachRow) {
                 computed.add(variables.bind("infinities", infinitiesAmong(fold.value())));
                 checks.put(

@@ -24,8 +24,8 @@ public final class Numbers {
     private static final String FINITE =
             "CASE WHEN NOT isfinite({0}) THEN error('22003: " + OVERFLOW + "') ELSE {0} END";
 
-    /** A double may lose three digits. Below 10⁷, its error is within what roundings allow for. */
-    private static final String UNCANCELLED = "CASE WHEN {1} >= 1e7 AND {1} / 1e3 > abs({0}) THEN {2} ELSE {0} END";
+    /** Below 10⁷, a double's error is within what roundings allow for. */
+    private static final String UNCANCELLED = "CASE WHEN {1} >= 1e7 AND {1} / {3} > abs({0}) THEN {2} ELSE {0} END";
 
     private Numbers() {}
 
@@ -93,11 +93,11 @@ public final class Numbers {
         return new Scalar.Raw(FINITE, List.of(total), total.type());
     }
 
-    /** The total, which has too few right digits if it is far smaller than the size of its terms. */
-    static Scalar unlessCancelled(Scalar total, Scalar size) {
+    /** The total, which has too few right digits if the size of its terms is more than {@code times} its own. */
+    static Scalar unlessCancelled(Scalar total, Scalar size, double times) {
         return new Scalar.Raw(
                 UNCANCELLED,
-                List.of(total, size, PlanFunction.CERTAIN_BELOW.call(size.type(), size, real(0))),
+                List.of(total, size, PlanFunction.CERTAIN_BELOW.call(size.type(), size, real(0)), real(times)),
                 total.type());
     }
 
