@@ -21,6 +21,6 @@ string of only `SET`s, with exactly PgBouncer's spelling, has its `minitable.*` 
 PgBouncer does not pass those on.
 
 **What is left.** Other poolers spell the statement differently, or restore nothing. There a `SET` still reaches other
-clients, as any setting does with PostgreSQL.
+clients, as any setting does with PostgreSQL. A pooler that restores nothing sends exactly the bytes that one client would, so no gateway can tell. The README has it among the limits.
 
 **Test.** `PoolerTest` plays PgBouncer's part. PgBouncer 1.18 itself was run by hand.

@@ -15,4 +15,4 @@ and queries share a worker.
 
 **Left.** The queries that were in the worker go on there. While one of them is open, as a cursor may be, a second worker that runs out is not retired.
 
-**Test.** `EngineWorkersTest.aWorkerThatRanOutOfMemoryTakesNoNewQuery`, which was expected to fail before.
+**Test.** `EngineWorkersTest.aWorkerThatRanOutOfMemoryTakesNoNewQuery`, which was expected to fail before. `aSecondWorkerThatRanOutOfMemoryTakesNoNewQueryEither` still is.

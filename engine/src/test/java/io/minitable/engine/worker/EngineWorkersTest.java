@@ -1,5 +1,6 @@
 package io.minitable.engine.worker;
 
+import io.minitable.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,6 +138,26 @@ class EngineWorkersTest {
             neighbour.close();
             shared.onExit().join();
             assertThat(next.queryValues("SELECT 3").next()).containsExactly(3);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "only one worker at a time is retired", failsWith = "a third worker")
+    void aSecondWorkerThatRanOutOfMemoryTakesNoNewQueryEither() {
+        try (WorkerSession first = workers.session();
+                WorkerSession second = workers.session();
+                WorkerSession next = workers.session()) {
+            for (WorkerSession neighbour : List.of(first, second)) {
+                neighbour.queryValues("SELECT 1");
+                try (WorkerSession greedy = workers.session()) {
+                    assertFails("53200", () -> greedy.queryValues("SELECT len(list(i)) FROM range(100000000) AS t(i)"));
+                }
+            }
+            List<ProcessHandle> worn = processes();
+
+            next.queryValues("SELECT 1");
+
+            assertThat(worn.containsAll(processes())).as("a third worker").isFalse();
         }
     }
 
