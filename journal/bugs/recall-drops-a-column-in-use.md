@@ -10,7 +10,10 @@
 
 **Considered.** Taking the drop over unless the table was written since. That hides the copies' own values, whose new column is empty.
 
-**Cost.** A new leader waits up to 8 s for those reports, and the nodes that remind it count as down meanwhile. A table with a forgotten drop and a tablet without a leader leaves service though its drop was real.
+**A fault of the fix,** which an independent tester (a model) found. The wait ran from the start of the leader's term, so controllers that were started 10 s before the others took a sound table
+out of service. It now runs from the first reminder, and lasts a minute while no tablet has said that it lacks the drop (`theDropIsTakenOverThoughTheControllersStartFirstAndTheTabletsLast`).
+
+**Cost.** A leader waits up to a minute for those reports, and the nodes that remind it count as down meanwhile. A table with a forgotten drop and a tablet without a leader leaves service though its drop was real.
 The recall is a new command in the controllers' log, and old ones replay as they did.
 
 **Test.** `LateReminderTest`.

@@ -91,7 +91,7 @@ public final class Leader {
         placementOperations = new PlacementOperations(term, nodes, tablets, changes, merges);
         drains = new Drains(term, survey, nodes, tablets, commands);
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
-        reminders = new Reminders(term, nodes, tablets);
+        reminders = new Reminders(term, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
         listings = new Listings(term, survey, nodes, tablets);
         rounds = new Rounds(term, survey, nodes, tablets, lifecycle, placement, listings, kept);

@@ -17,7 +17,9 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,16 +30,18 @@ final class Reminders {
     private static final Logger LOG = LoggerFactory.getLogger(Reminders.class);
     private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(1);
 
-    /** How long a new leader waits for the tablets to say whether they know of a forgotten drop of a column. */
+    /** How long after the first reminder of a forgotten drop of a column the tablets have to say that they know of it. */
     private static final Duration REPORT_PATIENCE = Duration.ofSeconds(8);
 
+    /** The same for those that have said nothing, whose servers may be starting. The nodes that remind wait meanwhile. */
+    private static final Duration START_PATIENCE = Duration.ofMinutes(1);
+
     private final Term term;
-    private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final Deadline nextAnnouncement = new Deadline();
+    private final Map<Long, Long> firstAskedNanosByTable = new HashMap<>();
 
-    Reminders(Term term, NodeTracker nodes, TabletTracker tablets) {
-        this.nodes = nodes;
+    Reminders(Term term, TabletTracker tablets) {
         this.tablets = tablets;
         this.term = term;
     }
@@ -90,9 +94,11 @@ final class Reminders {
         KeyRangeMap<Boolean> reported = new KeyRangeMap<>();
         reports.forEach(report -> reported.put(Messages.range(report.getTablet().getKeys()), true));
         long known = Math.max(remembered.getAlteredVersion(), present.get().getAlteredVersion() + 1);
-        boolean everywhere = reported.gaps(KeyRange.ALL).isEmpty()
-                && reports.stream().allMatch(report -> report.getAlteredVersion() >= known);
-        if (!everywhere && nodes.listeningFor().compareTo(REPORT_PATIENCE) < 0) {
+        boolean noneLacksIt = reports.stream().allMatch(report -> report.getAlteredVersion() >= known);
+        boolean everywhere = noneLacksIt && reported.gaps(KeyRange.ALL).isEmpty();
+        long waitedNanos =
+                term.nowNanos() - firstAskedNanosByTable.computeIfAbsent(remembered.getId(), _ -> term.nowNanos());
+        if (!everywhere && waitedNanos < (noneLacksIt ? START_PATIENCE : REPORT_PATIENCE).toNanos()) {
             throw term.tryAgain();
         }
         return everywhere;

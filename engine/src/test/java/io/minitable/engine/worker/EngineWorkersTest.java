@@ -1,6 +1,5 @@
 package io.minitable.engine.worker;
 
-import io.minitable.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowScan;
 import io.minitable.protocol.RowBatch;
+import io.minitable.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -64,6 +64,23 @@ class LateReminderTest {
         scene.finish();
     }
 
+    @Test
+    void theDropIsTakenOverThoughTheControllersStartFirstAndTheTabletsLast() {
+        backUp(scene.cluster.nodes(NodeRole.CONTROLLER));
+        dropValue();
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::crash);
+        gateways.forEach(SimulatedNode::crash);
+        scene.cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::crash);
+        backups.forEach(SimulatedNode::restore);
+
+        for (NodeRole role : List.of(NodeRole.CONTROLLER, NodeRole.GATEWAY, NodeRole.TABLET)) {
+            scene.cluster.nodes(role).forEach(SimulatedNode::restart);
+            scene.runSeconds(15);
+        }
+
+        assertThat(scene.table().schema().columns().getLast().dropped()).isTrue();
+    }
+
     private void dropValue() {
         scene.world.await(scene.cluster
                 .control()
