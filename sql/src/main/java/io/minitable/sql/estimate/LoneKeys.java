@@ -22,17 +22,21 @@ import java.util.List;
 final class LoneKeys {
     private static final double MOST_LONE = 0.9;
 
+    /** A sort or a filter by a total picks the groups that have a second key by luck. */
+    private static final int FILLED_KEYS = 10;
+
     private LoneKeys() {}
 
     /**
-     * The groups or rows, with a test that fails if nearly all of them stand on one sampled key, and so do most of those that are
-     * {@linkplain DeferChecks shown}.
+     * The groups or rows, with a test that fails if nearly all of them stand on one sampled key, and most of those that are
+     * {@linkplain DeferChecks shown} on few.
      */
-    static Relation tested(Relation groups, Scalar isLone, Variables variables) {
+    static Relation tested(Relation groups, Scalar keys, Variables variables) {
+        Scalar isThin = new Scalar.Raw("CAST({0} < " + FILLED_KEYS + " AS INTEGER)", List.of(keys), SqlType.INTEGER);
         Binding share = variables.bind(
                 "lone",
                 new Window(
-                        Aggregates.call("avg", null, SqlType.DOUBLE, Numbers.asDouble(isLone)),
+                        Aggregates.call("avg", null, SqlType.DOUBLE, Numbers.asDouble(isLone(keys))),
                         List.of(),
                         List.of(),
                         null));
@@ -40,7 +44,7 @@ final class LoneKeys {
                 Test.SEVERAL_KEYS,
                 new Windowing(groups, List.of(share)),
                 List.of(),
-                List.of(Scalars.integer(1), isLone, share.variable()),
+                List.of(Scalars.integer(1), isThin, share.variable()),
                 List.of());
         return new Project(probe.attached(), Binding.passThrough(groups.columns()));
     }
