@@ -44,6 +44,9 @@ An aggregate of the groups over a threshold is refused if at least four are with
 and the safe ones that were refused from 24 to 29 of 912. With seed 41 and 24 queries on each even or full shape, they went from 26 to 12 of 348, and from 87 to 105 of 1,380.
 Shares, windows and aggregates of the first few groups have the same checks. The six other shapes were not run again.
 
+An independent tester (a model) then found sums and shares of a top list refused though its `LIMIT` cut nothing, since only the first group's luck was judged. Now it is the luck of all the places, among the rivals
+for the last one, against their sum (`FairEstimatesTest.aTopListThatCutsLittleIsAddedUp`). The counts above are from before that.
+
 **Cost.** One more pass over the groups at the gateway, for each such maximum or threshold.
 
 **Left.** The largest of near-equal averages has only the check of drift, since an average's own value does not tell its noise.

@@ -18,6 +18,12 @@
 | `avg(ok::int) = 1 … ORDER BY count(*) DESC LIMIT 3`, and the top five of `split_part(url, '/', 3)` | Refused, for groups that were never shown. | `DeferChecks` moves these checks above limits, filters and joins. |
 | A sum over thin groups of `round(sum(bytes) / 1024.0, 2)` | Refused. | `Rounding` follows the most that a total can have lost. Only that is doubted, times the groups that a thin one stands for. |
 
+**Two of these fixes refused fair queries,** as another independent tester (a model) found. `FairEstimatesTest` shows both.
+
+- `coalesce(max(l.name), 'Unknown')` and `ORDER BY max(quota)` were doubted where the group's key decides the value. An extreme that is made of the keys, or of a dimension's row that they pick, now needs no witness and has no lean.
+- In a `UNION ALL` of two tables' rows, each joined to a dimension, the smaller table was read whole, and the mix was refused. The dimensions of joins are now chosen first, and a set operation adds only those that share no sample with a larger table.
+  Such a query is rewritten a few more times, which was not timed.
+
 **Rejected on paper.** Refusing every tie between two estimates. Two days of 140 sampled rows tie once in 40 times, so a quarter of all "up or down" panels of a fortnight would be refused.
 
 **Cost.** Not timed. A condition on an average, and a listing of another table's rows for top groups, repeat the gateway's last step. The listing brings its sampled rows to the gateway, and is also refused where each

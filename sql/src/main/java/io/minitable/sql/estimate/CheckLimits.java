@@ -85,11 +85,11 @@ record CheckLimits(Scaling scaling) {
         }
         return limited(
                         limit,
-                        ThinGroups.doubted(withRivalsTested(ranked, sort.keys().getFirst())))
+                        ThinGroups.doubted(withRivalsTested(ranked, sort.keys().getFirst(), limit)))
                 .with(Shape.LEADING_GROUPS);
     }
 
-    private Lineage withRivalsTested(Lineage ranked, SortKey order) {
+    private Lineage withRivalsTested(Lineage ranked, SortKey order, Limit limit) {
         Variable support = ranked.support();
         Meaning size = ranked.meaningOf((Variable) order.value());
         return support == null
@@ -101,6 +101,7 @@ record CheckLimits(Scaling scaling) {
                         ranked.relation(),
                         new ScalarReader.Read(order.value(), size),
                         order.descending(),
+                        (double) limit.offset() + limit.count(),
                         List.of(),
                         support,
                         scaling));

@@ -68,6 +68,7 @@ record GroupAggregates(ScalarReader reader) {
                         groups,
                         reader.read(aggregate.arguments().getFirst()),
                         aggregate.name().equals("max"),
+                        1,
                         partition,
                         support,
                         scaling);

@@ -7,11 +7,12 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,19 +36,20 @@ final class Rivals {
     private Rivals() {}
 
     /** So many groups have one total, which is negated if the smallest wins. */
-    private record Tie(double groups, double total, double variance, double partition) {}
+    private record Tie(double groups, double total, double variance, double partition, double places) {}
 
-    /** The groups, with a test for an aggregate of the first ones: that the winner in each partition owes little to luck. */
+    /** The groups, with a test for an aggregate of the first ones: that the winners of so many places in each partition owe little to luck. */
     static Relation tested(
             Relation groups,
             Read size,
             boolean isLargestFirst,
+            double places,
             List<Scalar> partition,
             Scalar support,
             Scaling scaling) {
         if (groups instanceof Relation.Sort sort) {
             return new Relation.Sort(
-                    tested(sort.input(), size, isLargestFirst, partition, support, scaling), sort.keys());
+                    tested(sort.input(), size, isLargestFirst, places, partition, support, scaling), sort.keys());
         }
         Scalar total = size.scalar();
         Scalar signed = AddedAggregates.real(isLargestFirst ? "{0}" : "-{0}", total);
@@ -57,7 +59,7 @@ final class Rivals {
                         groups,
                         Trees.append(partition, total),
                         List.of(Scalars.integer(1)),
-                        List.of(signed, variance, Probe.bucketOf(partition)))
+                        List.of(signed, variance, Probe.bucketOf(partition), Numbers.real(places)))
                 .attached();
     }
 
@@ -114,30 +116,48 @@ final class Rivals {
     /** Judges what {@link #tested} asks. */
     static boolean areClose(Summary summary) {
         Map<Double, List<Tie>> partitions = summary.byBucket().values().stream()
-                .map(row -> new Tie(row.get(0), row.get(1), row.get(2), row.get(3)))
+                .map(row -> new Tie(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4)))
                 .filter(tie -> tie.variance > 0)
                 .collect(Collectors.groupingBy(Tie::partition));
         double luck = 0;
         double fair = 0;
         for (List<Tie> ties : partitions.values()) {
-            Tie winner = Collections.max(ties, Comparator.comparingDouble(Tie::total));
-            double own = luckOf(winner, ties);
+            List<Tie> winners = winnersOf(ties);
+            double own = luckOf(winners, ties);
             luck += own;
-            fair += Math.abs(winner.total - own);
+            fair += Math.abs(sum(winners, Tie::total) - own);
         }
         return luck > MOST_LUCK * fair;
     }
 
-    private static double luckOf(Tie winner, List<Tie> all) {
-        List<Tie> rivals = all.stream()
-                .filter(tie -> winner.total - tie.total <= REACH * Math.sqrt(Math.max(winner.variance, tie.variance)))
-                .toList();
+    /** The groups that take the places, from the first on. */
+    private static List<Tie> winnersOf(List<Tie> all) {
+        List<Tie> winners = new ArrayList<>();
+        double free = Math.max(1, all.getFirst().places);
+        for (Tie tie : all.stream()
+                .sorted(Comparator.comparingDouble(Tie::total).reversed())
+                .toList()) {
+            if (free > 0) {
+                winners.add(new Tie(Math.min(free, tie.groups), tie.total, tie.variance, tie.partition, tie.places));
+            }
+            free -= tie.groups;
+        }
+        return winners;
+    }
+
+    /** Luck picks only among the rivals for the last place. If all of them win, their noise cancels. */
+    private static double luckOf(List<Tie> winners, List<Tie> all) {
+        Tie last = winners.getLast();
+        Predicate<Tie> isRival =
+                tie -> Math.abs(last.total - tie.total) <= REACH * Math.sqrt(Math.max(last.variance, tie.variance));
+        List<Tie> rivals = all.stream().filter(isRival).toList();
         double groups = sum(rivals, _ -> 1);
         double mean = sum(rivals, Tie::total) / groups;
         double squares = sum(rivals, tie -> Math.pow(tie.total - mean, 2));
         // Noise spreads a few groups more or less by chance, so half a standard error of that is allowed for.
         double noise = sum(rivals, Tie::variance) / groups * (groups - 1 + Math.sqrt((groups - 1) / 2));
-        return squares == 0 ? 0 : (winner.total - mean) * (1 - Math.sqrt(Math.max(0, 1 - noise / squares)));
+        double lead = sum(winners.stream().filter(isRival).toList(), tie -> tie.total - mean);
+        return squares == 0 ? 0 : lead * (1 - Math.sqrt(Math.max(0, 1 - noise / squares)));
     }
 
     private static double sum(List<Tie> ties, ToDoubleFunction<Tie> value) {

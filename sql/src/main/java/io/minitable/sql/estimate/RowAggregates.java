@@ -118,9 +118,19 @@ final class RowAggregates {
             default ->
                 new Read(value, ScaleAggregates.LISTS.contains(name) ? Meaning.of(Kind.LIST) : Meaning.STATISTIC);
         };
+        if (read.meaning().kind().isExtreme() && followsFromGroup(aggregate)) {
+            return new Read(read.scalar(), read.meaning().with(Lean.NONE));
+        }
         Meaning meaning = read.meaning().with(Absence.of(aggregate));
         return new Read(
                 read.scalar(), meaning.kind().isExtreme() && isLabel(aggregate) ? meaning.with(Lean.NONE) : meaning);
+    }
+
+    /** Whether any one row of a group gives the aggregate its value, so that no missing row can change it. */
+    private boolean followsFromGroup(Aggregate extreme) {
+        return !keys.isEmpty()
+                && aggregation.groupingSets().isEmpty()
+                && extreme.children().stream().allMatch(part -> path.followsFrom(part, keys));
     }
 
     /** Whether a minimum or a maximum names its group: a text, or a value of what the groups are made of, such as an hour's time. */

@@ -22,16 +22,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What the operators under an aggregation say about its rows, in terms of the columns that they started with.
  *
  * @param conditions that all the rows have passed
  * @param sides the small tables and the leading groups that the rows were matched with
+ * @param leftJoins that the rows went through
  */
-record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<Lineage> sides) {
+record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<Lineage> sides, List<Join> leftJoins) {
     static RowPath of(Relation rows, Scaling scaling) {
-        var path = new RowPath(new HashMap<>(), new ArrayList<>(), new ArrayList<>());
+        var path = new RowPath(new HashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         path.collect(rows, scaling);
         return path;
     }
@@ -53,6 +55,8 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
                 join.inputs().forEach(input -> collect(input, scaling));
                 if (join.kind() == JoinKind.INNER) {
                     addConditions(join.condition(), scaling);
+                } else if (join.kind() == JoinKind.LEFT) {
+                    leftJoins.add(join);
                 }
             }
             case Unnest _, Windowing _, Sort _ -> collect(relation.inputs().getFirst(), scaling);
@@ -100,6 +104,37 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
             }
         }
         return equal;
+    }
+
+    /** Whether rows that agree on the keys agree on the value: it is made of them, and of the small tables' rows that they pick. */
+    boolean followsFrom(Scalar value, List<Binding> keys) {
+        List<Scalar> fixed = new ArrayList<>();
+        keys.forEach(key -> fixed.addAll(equalTo(key.value())));
+        for (Lineage side : sides) {
+            if (!side.readsSample() && Trees.outerVariables(side.relation()).isEmpty() && hasOneRowFor(side, fixed)) {
+                side.relation().columns().forEach(column -> fixed.addAll(equalTo(column)));
+            }
+        }
+        return isMadeOf(inline(value), fixed);
+    }
+
+    private boolean hasOneRowFor(Lineage side, List<Scalar> fixed) {
+        List<Variable> columns = side.relation().columns();
+        List<Scalar> known = Stream.concat(fixed.stream(), columns.stream()).toList();
+        // A side of one row has no key that tells whether an outer join found it.
+        return (side.key().isUniqueOn(fixed) && !side.key().isUniqueOn(List.of()))
+                || leftJoins.stream()
+                        .anyMatch(join -> join.right().equals(side.relation())
+                                && side.key().isFixedBy(Scalars.conjuncts(join.condition()), columns)
+                                && isMadeOf(inline(join.condition()), known));
+    }
+
+    private static boolean isMadeOf(Scalar value, List<Scalar> parts) {
+        return parts.contains(value)
+                || value instanceof Scalar.Constant
+                || ((value instanceof Call || value instanceof Scalar.Cast)
+                        && Trees.isMovable(value)
+                        && value.children().stream().allMatch(child -> isMadeOf(child, parts)));
     }
 
     /** The two operands, if the condition is that they are the same. */

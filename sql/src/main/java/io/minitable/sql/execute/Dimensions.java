@@ -1,5 +1,6 @@
 package io.minitable.sql.execute;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -35,9 +36,24 @@ interface Dimensions {
     /**
      * Dimensions are read whole. The exception is one whose rows are one sample with a larger table's, as after a join on
      * their keys. That stays a sample, which is cheaper, unless the query might then be refused or takes a single value from it.
+     * So does one whose rows a union puts together with a larger table's.
      */
     default Choice choose(Relation query, Origins sampled, Function<Origins, Estimates> estimator) {
-        Set<Scan> dimensions = in(query, sampled);
+        Set<Scan> joined = in(query, sampled, false);
+        Set<Scan> all = in(query, sampled, true);
+        Function<Set<Scan>, Choice> among = dimensions -> chooseAmong(dimensions, query, sampled, estimator);
+        Optional<Choice> ofJoins = all.equals(joined) ? Optional.empty() : unlessRefused(() -> among.apply(joined));
+        if (ofJoins.isEmpty()) {
+            return among.apply(all);
+        }
+        Set<Scan> wider = Sets.union(joined, apart(all, ofJoins.get().estimates.sampledTogether()));
+        return wider.equals(joined)
+                ? ofJoins.get()
+                : unlessRefused(() -> among.apply(wider)).orElse(ofJoins.get());
+    }
+
+    private static Choice chooseAmong(
+            Set<Scan> dimensions, Relation query, Origins sampled, Function<Origins, Estimates> estimator) {
         Function<Set<Scan>, Choice> choice = whole -> {
             Origins origins = sampled.withDimensions(withTwins(whole, query));
             return new Choice(origins, estimator.apply(origins));
@@ -97,7 +113,7 @@ interface Dimensions {
         }
     }
 
-    private Set<Scan> in(Relation query, Origins origins) {
+    private Set<Scan> in(Relation query, Origins origins, boolean acrossSetOperations) {
         Set<Scan> found = new HashSet<>();
         if (origins.rates().size() < 2) {
             return found;
@@ -106,8 +122,9 @@ interface Dimensions {
                         (Scan scan) -> rowsOf((Table.Stored) scan.table()).orElse(Long.MAX_VALUE))
                 .thenComparing(scan -> scan.table().name());
         Relation _ = Trees.rewrite(query, operator -> {
-            List<Scan> met =
-                    meetingAt(operator).stream().filter(origins::isScaled).toList();
+            List<Scan> met = meetingAt(operator, acrossSetOperations).stream()
+                    .filter(origins::isScaled)
+                    .toList();
             met.stream()
                     .filter(scan -> met.stream().anyMatch(other -> bySize.compare(scan, other) < 0)
                             && rowsOf((Table.Stored) scan.table()).isPresent())
@@ -118,13 +135,15 @@ interface Dimensions {
     }
 
     /** The scans below a join or a set operation, or below an operator with a subquery. */
-    private static List<Scan> meetingAt(Relation operator) {
+    private static List<Scan> meetingAt(Relation operator, boolean acrossSetOperations) {
         List<Relation> subqueries = new ArrayList<>();
         Relation _ = Trees.mapSubqueries(operator, subquery -> {
             subqueries.add(subquery);
             return subquery;
         });
-        return operator instanceof Relation.Join || operator instanceof Relation.SetOperation || !subqueries.isEmpty()
+        return operator instanceof Relation.Join
+                        || (acrossSetOperations && operator instanceof Relation.SetOperation)
+                        || !subqueries.isEmpty()
                 ? Trees.scans(operator)
                 : List.of();
     }
