@@ -38,3 +38,7 @@ that they do no harm, and now says this. The simulator skips those reads alone. 
 Nor can anything help if every node in reach went back with the controllers, and the clock was ahead of the date or the table is stuck: that looks just like a plain restart. The restore with memory has no test, since the simulator cannot stage it.
 
 **Test.** `ForgottenWatermarkTest`, `StuckTableTest`, and `RisingWatermarks` in every seed. Two tests that demanded a refusal while the sample servers ran on now demand the very watermark that was forgotten.
+
+**An open fault of parking,** which an independent tester (a model) found. Controllers, gateways and sample servers that are restored from copies of a parked table serve its old watermark under `mark` while every
+tablet server is still down. The code before refused. That state is just what a plain restart without the tablet servers looks like, so one of two promises must give way there. Refusing until some
+tablet server of the table has been heard would keep the stronger one. It has not been tried, and has no test.

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Moves the checks of what each group shows above the limits, filters and joins that leave groups out, so that a group that is
- * never shown cannot have the query refused. Those are the columns that need {@link Witnesses}, and the test of {@link LoneKeys}.
+ * never shown cannot have the query refused. Those are the columns that need {@link Witnesses}.
  *
  * <pre>
  * Limit(Sort[n](Project[n, label = checked(a)](groups)))  →  Project[n, label = checked(a)](Limit(Sort[n](Project[n, a](groups))))
@@ -33,29 +33,23 @@ import java.util.stream.Stream;
 final class DeferChecks {
     private DeferChecks() {}
 
-    /** Rows without some of their columns and probes, but with what those are computed from. A column may use earlier ones. */
-    private record Unchecked(Relation rows, List<Binding> columns, List<Probe> probes) {
+    /** Rows without some of their columns, but with what those are computed from. A column may use earlier ones. */
+    private record Unchecked(Relation rows, List<Binding> columns) {
         static Unchecked of(Relation rows) {
-            return new Unchecked(rows, List.of(), List.of());
+            return new Unchecked(rows, List.of());
         }
 
         boolean isWhole() {
-            return columns.isEmpty() && probes.isEmpty();
+            return columns.isEmpty();
         }
 
         Set<Variable> needed() {
-            Set<Variable> needed =
-                    Trees.variables(columns.stream().map(Binding::value).toList());
-            probes.forEach(probe -> needed.addAll(Trees.variables(probe.totals())));
-            return needed;
+            return Trees.variables(columns.stream().map(Binding::value).toList());
         }
 
         /** The rows with their checks, and with these columns. */
         Relation checked(List<Variable> wanted) {
             Relation tested = rows;
-            for (Probe probe : probes) {
-                tested = probe.over(tested).attached();
-            }
             for (Binding column : columns) {
                 tested = new Project(tested, Trees.append(Binding.passThrough(tested.columns()), column));
             }
@@ -75,11 +69,6 @@ final class DeferChecks {
 
     /** Columns that are used on the way up stay where they are. */
     private static Unchecked unchecked(Relation operator, Set<Variable> usedAbove) {
-        Optional<Probe> ofKeys = Probe.at(operator).filter(probe -> probe.test() == Probe.Test.SEVERAL_KEYS);
-        if (ofKeys.isPresent()) {
-            Unchecked input = unchecked(ofKeys.get().rows(), usedAbove);
-            return new Unchecked(input.rows, input.columns, Trees.append(input.probes, ofKeys.get()));
-        }
         Set<Variable> used = Sets.union(usedAbove, Trees.variables(operator.scalars()));
         return switch (operator) {
             case Project project -> projected(project, usedAbove);
@@ -91,14 +80,12 @@ final class DeferChecks {
                 yield new Unchecked(
                         new Join(join.kind(), left.rows, right.rows, join.condition()),
                         Stream.concat(left.columns.stream(), right.columns.stream())
-                                .toList(),
-                        Stream.concat(left.probes.stream(), right.probes.stream())
                                 .toList());
             }
             case Filter _, Sort _, Limit _, Windowing _
             when CommonUse.at(operator).isEmpty() -> {
                 Unchecked input = unchecked(operator.inputs().getFirst(), used);
-                yield new Unchecked(operator.map(_ -> input.rows, scalar -> scalar), input.columns, input.probes);
+                yield new Unchecked(operator.map(_ -> input.rows, scalar -> scalar), input.columns);
             }
             default -> Unchecked.of(operator);
         };
@@ -124,10 +111,10 @@ final class DeferChecks {
                 (waits ? columns : kept).add(binding);
             }
         }
-        Set<Variable> needed = new Unchecked(project, columns, input.probes).needed();
+        Set<Variable> needed = new Unchecked(project, columns).needed();
         needed.retainAll(input.rows.columns());
         Binding.variables(kept).forEach(needed::remove);
         kept.addAll(Binding.passThrough(List.copyOf(needed)));
-        return new Unchecked(new Project(input.rows, kept), columns, input.probes);
+        return new Unchecked(new Project(input.rows, kept), columns);
     }
 }

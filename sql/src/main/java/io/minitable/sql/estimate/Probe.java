@@ -104,11 +104,6 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return of(test, rows, List.of(), List.of(Scalars.integer(1)), List.of()).attached();
     }
 
-    /** The same test of other rows. */
-    Probe over(Relation others) {
-        return new Probe(test, others, bucket, totals, statistics);
-    }
-
     /** The rows, with this probe attached. */
     Relation attached() {
         List<Scalar> parts = List.of(Constant.text(test.name()), bucket, listOf(totals), listOf(statistics));
@@ -235,7 +230,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case WINNER_STANDS_OUT_IF_TESTED ->
                 Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole));
             case CLEAR_OF_BAR_IF_TESTED -> Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.crowdAtBar(whole));
-            case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areShown(whole));
+            case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areMost(whole.total(1), whole.total(0)));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);

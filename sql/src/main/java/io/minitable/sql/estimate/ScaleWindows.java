@@ -193,7 +193,8 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                                         ? new Window(
                                                 Aggregates.countRows(null), window.partition(), window.order(), frame)
                                         : new Window(Aggregates.countRows(null), keys, List.of(), null));
-                rows = LoneKeys.tested(new Windowing(rows, List.of(size)), size.variable(), scaling.variables());
+                rows = LoneKeys.tested(
+                        new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()));
             }
         }
         return rows;

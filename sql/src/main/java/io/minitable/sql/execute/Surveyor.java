@@ -108,7 +108,7 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
         });
         valueReads(query).forEach((survey, read) -> {
             try {
-                fewValuesIn(fetcher.apply(read), requireNonNull(read.rate()))
+                fewValuesIn(fetcher.apply(read))
                         .ifPresent(values -> findings.fewValues().put(survey, values));
             } catch (MinitableException failure) {
                 throwUnlessOfSurvey(failure);
@@ -139,8 +139,8 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
         return reads;
     }
 
-    /** If over a quarter of the values were seen only once, the table may have many more. */
-    private static OptionalLong fewValuesIn(Feed feed, Rate rate) {
+    /** If a value was seen only once, the table may have many more, and one group all of those. */
+    private static OptionalLong fewValuesIn(Feed feed) {
         Map<Object, Long> rows = new HashMap<>();
         try (feed) {
             for (Feed.Chunk chunk = feed.next(); chunk != null && rows.size() <= FEW_VALUES; chunk = feed.next()) {
@@ -149,11 +149,9 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
                                 requireNonNull(row[0]), ((Number) requireNonNull(row[1])).longValue(), Long::sum));
             }
         }
-        Multiset<Long> times = HashMultiset.create(rows.values());
-        var seen = new Frequencies(rows.size(), times.count(1L), times.count(2L), times.count(3L));
-        return rows.isEmpty() || rows.size() > FEW_VALUES || 4 * seen.once() > seen.distinct()
+        return rows.isEmpty() || rows.size() > FEW_VALUES || rows.containsValue(1L)
                 ? OptionalLong.empty()
-                : OptionalLong.of(Math.round(seen.estimate(rate.fraction().doubleValue())));
+                : OptionalLong.of(rows.size());
     }
 
     private static Plan plan(Relation rows, PreparedQuery query) {

@@ -29,6 +29,7 @@ class GroupsOfOneKeyTest extends OnCrawlTables {
     @ValueSource(
             strings = {
                 "SELECT lower(url), count(*) FROM docs GROUP BY 1",
+                "SELECT lower(url) FROM docs GROUP BY 1 HAVING sum(bytes) BETWEEN 1 AND 2",
                 "SELECT CASE WHEN host = 'h1' THEN host ELSE url END, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
                 "SELECT u, sum(bytes) FROM (SELECT host || url u, bytes FROM docs) t GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
                 "SELECT split_part(url, '/', 2), count(*) FROM docs GROUP BY ROLLUP (1)",
@@ -51,8 +52,6 @@ class GroupsOfOneKeyTest extends OnCrawlTables {
     @ValueSource(
             strings = {
                 "SELECT split_part(url, '/', 1), count(*) FROM docs GROUP BY 1",
-                "SELECT CASE WHEN host = 'h1' THEN host ELSE url END, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
-                "SELECT CASE WHEN host = 'h1' THEN host ELSE url END, count(*) FROM docs GROUP BY 1 HAVING count(*) > 100",
                 "SELECT site * 0, at::date, count(*) FROM events GROUP BY 1, 2",
                 "SELECT fetched, count(*) FROM docs GROUP BY 1",
                 "SELECT sum(n)::bigint FROM (SELECT count(*) n FROM docs GROUP BY lower(url)) t",

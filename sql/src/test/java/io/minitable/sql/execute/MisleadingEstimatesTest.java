@@ -164,13 +164,6 @@ class MisleadingEstimatesTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"ORDER BY 2 DESC LIMIT 5", "HAVING count(*) > 30"})
-    void groupsThatHaveASecondKeyByLuckAreRefused(String choice) {
-        assertThatThrownBy(() -> tables.run("SELECT id / 2, count(*) FROM numbers GROUP BY 1 " + choice, "5%", 2))
-                .hasMessageContaining("nearly every");
-    }
-
     @Test
     void distinctQuotientsThatCancelAreAnError() {
         assertThatThrownBy(() -> first(
