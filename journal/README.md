@@ -83,6 +83,7 @@ specification that it was built to. None of them is in this repository.
 - [Outliers that no sample has](source-tails.md)
 - [Bounds of ratios and other expressions](expression-bounds.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
+- [One account of a node's memory](memory-account.md)
 - [Admitting queries, and sharing the cores](admission.md)
 - [What a panel costs the gateway](gateway-cost.md)
 - [Panels with very many groups or values](many-groups.md)

@@ -72,6 +72,7 @@ enum Claims {
 
     /** Whether it is a text that says something. One such as {@code '-'}, {@code '0%'} or {@code 'n/a'} only fills a gap. */
     static boolean isWord(Scalar value) {
-        return value instanceof Scalar.Constant(String text, var _) && !text.matches("(?i)n/?a|[\\p{Pd}?.\\s]*|0([.,]0*)?\\s*%?");
+        return value instanceof Scalar.Constant(String text, var _)
+                && !text.matches("(?i)n/?a|[\\p{Pd}?.\\s]*|0([.,]0*)?\\s*%?");
     }
 }

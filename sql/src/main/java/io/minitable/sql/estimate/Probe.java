@@ -230,7 +230,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case WINNER_STANDS_OUT_IF_TESTED ->
                 Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole));
             case CLEAR_OF_BAR_IF_TESTED -> Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.crowdAtBar(whole));
-            case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areMost(whole.total(1), whole.total(0)));
+            case SEVERAL_KEYS ->
+                Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areMost(whole.total(1), whole.total(0)));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);

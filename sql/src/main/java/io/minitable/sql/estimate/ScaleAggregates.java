@@ -106,8 +106,7 @@ final class ScaleAggregates {
             relation = LoneKeys.untested(relation);
         }
         if (mayHoldOneKey && support != null) {
-            relation = LoneKeys.tested(
-                    relation, LoneKeys.isLone(sampledKeys == null ? support : sampledKeys));
+            relation = LoneKeys.tested(relation, LoneKeys.isLone(sampledKeys == null ? support : sampledKeys));
             relation = sampledKeys == null
                     ? relation
                     : new Project(relation, Binding.passThrough(Trees.append(aggregation.columns(), support)));

@@ -193,8 +193,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                                         ? new Window(
                                                 Aggregates.countRows(null), window.partition(), window.order(), frame)
                                         : new Window(Aggregates.countRows(null), keys, List.of(), null));
-                rows = LoneKeys.tested(
-                        new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()));
+                rows = LoneKeys.tested(new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()));
             }
         }
         return rows;

@@ -2,8 +2,6 @@ package io.minitable.sql.execute;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -18,7 +16,6 @@ import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.SurveyRead;
-import io.minitable.sql.statistics.Frequencies;
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;

@@ -58,7 +58,8 @@ class RareRowsTest {
     @ValueSource(strings = {"✅", "100%"})
     void aSymbolSaysThatThereAreNoErrorsAsAWordDoes(String label) {
         String errors = "count(*) FILTER (WHERE copy = " + UNSAMPLED + ")";
-        String sql = "SELECT CASE WHEN %s > 0 THEN '! ' || %s ELSE '%s' END FROM numbers".formatted(errors, errors, label);
+        String sql =
+                "SELECT CASE WHEN %s > 0 THEN '! ' || %s ELSE '%s' END FROM numbers".formatted(errors, errors, label);
 
         assertThatThrownBy(() -> tables.run(sql, "10%", 1)).hasMessageContaining("sample");
     }
@@ -91,7 +92,8 @@ class RareRowsTest {
     @Test
     @KnownBug(value = "a tie is not followed through arithmetic", failsWith = "a tie of products")
     void aTieOfProductsSaysNothing() {
-        String sql = "SELECT count(*) FILTER (WHERE copy <> %d) * 100 < count(*) * 100 FROM numbers".formatted(UNSAMPLED);
+        String sql =
+                "SELECT count(*) FILTER (WHERE copy <> %d) * 100 < count(*) * 100 FROM numbers".formatted(UNSAMPLED);
 
         assertThat(catchThrowable(() -> tables.run(sql, "10%", 1)))
                 .as("a tie of products")
