@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /** A replica of one band with its query service. Its loop is virtual, so nothing runs but what is being measured. */
@@ -36,6 +38,10 @@ final class LoneShard implements AutoCloseable {
     private final ColumnStorage storage;
     private final ShardStore store;
     private final QueryService service;
+
+    /** Real threads, since a query holds the world's only one while it waits for them. */
+    private final ExecutorService longScans;
+
     private long queries;
 
     private record Pin(ShardStore store, List<Long> bandIds) implements PinnedRead {
@@ -51,10 +57,12 @@ final class LoneShard implements AutoCloseable {
         storage = new ColumnStorage(process, folder);
         store = storage.open(1, ChurningPages.SCHEMA);
         store.addBand(BAND, HashBand.ALL);
+        longScans = Executors.newFixedThreadPool(threads);
         service = QueryService.start(
                 process,
                 (_, _) -> CompletableFuture.completedFuture(new Pin(store, List.of(BAND))),
-                folder.resolve("engine"));
+                folder.resolve("engine"),
+                _ -> longScans);
     }
 
     void backfill(ChurningPages pages) {
@@ -114,6 +122,7 @@ final class LoneShard implements AutoCloseable {
     @Override
     public void close() {
         service.close();
+        longScans.close();
         storage.close();
     }
 }

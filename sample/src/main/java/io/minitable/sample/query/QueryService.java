@@ -16,6 +16,8 @@ import io.minitable.sql.fragment.BroadcastCache;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 
 /** Serves the partial queries that gateways send to a sample server. */
 public final class QueryService implements AutoCloseable {
@@ -30,15 +32,10 @@ public final class QueryService implements AutoCloseable {
     private final Counter refreshes;
     private final Counter scans;
 
-    private QueryService(Environment environment, ReadGate gate, Path folder) {
+    private QueryService(Environment environment, ReadGate gate, Path folder, IntFunction<Executor> background) {
         this.environment = environment;
         this.gate = gate;
-        this.engines = new QueryEngines(environment.settings(), environment.meters(), folder, threads -> {
-            Worker worker = environment.newBackgroundWorker("sample-long-scan", threads);
-            return task -> {
-                var _ = worker.run(task::run);
-            };
-        });
+        this.engines = new QueryEngines(environment.settings(), environment.meters(), folder, background);
         this.host = new QueryHost<>(
                 environment, "sample", QueryMethods.SAMPLE_PAGING, engines.threads() + SPARE_SLOTS, engines::session);
         this.broadcasts = new BroadcastCache(environment
@@ -57,7 +54,18 @@ public final class QueryService implements AutoCloseable {
 
     /** Starts serving, on the gate's loop. The gate's stores must be column stores. The folder is for scratch files. */
     public static QueryService start(Environment environment, ReadGate gate, Path folder) {
-        var service = new QueryService(environment, gate, folder);
+        return start(environment, gate, folder, threads -> {
+            Worker worker = environment.newBackgroundWorker("sample-long-scan", threads);
+            return task -> {
+                var _ = worker.run(task::run);
+            };
+        });
+    }
+
+    /** The same, where {@code background} makes the threads for long scans. A query's own thread blocks until they are done. */
+    public static QueryService start(
+            Environment environment, ReadGate gate, Path folder, IntFunction<Executor> background) {
+        var service = new QueryService(environment, gate, folder, background);
         environment.rpc().serve(QueryMethods.SAMPLE_QUERY, service::query);
         environment.rpc().receive(QueryMethods.SAMPLE_BROADCAST, service.broadcasts::add);
         return service;

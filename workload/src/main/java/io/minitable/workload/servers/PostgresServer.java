@@ -108,7 +108,7 @@ public record PostgresServer(Path programs, Path dir, int port) {
 
     private void run(String program, String... arguments) throws IOException {
         List<String> command = new ArrayList<>(ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of());
-        command.add(programs.resolve(program).toString());
+        command.add(programs.resolve(program).toAbsolutePath().toString());
         command.addAll(List.of(arguments));
         Programs.run(new ProcessBuilder(command)
                 .directory(dir.resolve("..").normalize().toFile()));
