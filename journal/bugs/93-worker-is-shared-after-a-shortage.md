@@ -7,12 +7,16 @@ and queries share a worker.
 
 **Cause.** A worker that had run out was replaced only once its last session had left, which on a busy gateway is never.
 
-**Fix.** It is retired: new queries get a fresh worker, and it ends with its last session.
+**Fix.** The node ends a worker when it reads its first report of a shortage, and takes no later message from it. A full spill folder counts too, since it fails an allocation.
+The neighbours start again in a fresh worker, and at first leave the spare to the query that ran out. That query returns to the shared worker at most twice, since each return can cost the others their work.
+A neighbour that had given pages gets `53000`. On a server the gateway then asks again, since it uses no page before the last.
 
-**Rejected.** Ending it at once would fail every neighbour that is sending rows, which is a sure harm for an unseen one. Retiring any number of workers would leave memory without a bound.
+**Tried.** Retiring the worker, so that it took no new queries and ended with its last. Its queries still answered from it, and only one could be retired at a time, to keep memory bounded.
 
-**Cost.** A node may have a third worker for a while. After each shortage, new queries wait for a worker to start.
+**Cost.** Each shortage makes the node's other running DuckDB queries start again. On a gateway, one that is still computing rows after it has sent some fails with `53000`. A result that waits for a slow client
+is in a spool, and is safe. Not timed.
 
-**Left.** The queries that were in the worker go on there. While one of them is open, as a cursor may be, a second worker that runs out is not retired.
+**Left.** DuckDB reports a failed allocation only once it has stopped that query's threads. A page that a neighbour finishes in between is taken, and so is any page after a shortage that DuckDB never reports, as of a query that was cancelled meanwhile.
+Only a process for each query would close that, at a second or more for each start. No test can show it without a fault inside DuckDB.
 
-**Test.** `EngineWorkersTest.aWorkerThatRanOutOfMemoryTakesNoNewQuery`, which was expected to fail before. `aSecondWorkerThatRanOutOfMemoryTakesNoNewQueryEither` still is.
+**Test.** `EngineWorkersTest.noWorkerThatRanOutOfMemoryAnswersAgain` and `theNeighbourOfAShortageStartsAgainAndLeavesTheSpareFree`, and `GreedyNeighbourTest` on real processes.

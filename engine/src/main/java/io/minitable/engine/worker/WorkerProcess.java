@@ -1,6 +1,7 @@
 package io.minitable.engine.worker;
 
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.engine.Folders;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FromWorker;
@@ -48,6 +49,7 @@ final class WorkerProcess {
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private volatile boolean isReady;
     private volatile boolean isKilled;
+    private volatile boolean ranOut;
 
     private WorkerProcess(Process process, Executor readers) {
         this.process = process;
@@ -90,8 +92,7 @@ final class WorkerProcess {
                 FromWorker message = pipe.receive(maxMessageBytes);
                 switch (message.getKindCase()) {
                     case READY -> isReady = true;
-                    case PAGE, FAILURE ->
-                        Objects.requireNonNull(calls.remove(message.getId())).complete(message);
+                    case PAGE, FAILURE -> answer(message);
                     case PULL -> readers.execute(() -> serve(message.getId(), message.getPull()));
                     case KIND_NOT_SET -> throw new IOException("the worker sent an empty message");
                 }
@@ -110,6 +111,24 @@ final class WorkerProcess {
                 calls.values().forEach(call -> call.complete(FromWorker.getDefaultInstance()));
             }
         }
+    }
+
+    /** DuckDB may harm other queries' memory when it finds no room, so nothing that follows such a failure is read. */
+    private void answer(FromWorker message) throws IOException {
+        if (isShortage(message)) {
+            ranOut = true;
+            kill();
+        }
+        Objects.requireNonNull(calls.remove(message.getId())).complete(message);
+        if (ranOut) {
+            throw new IOException("the worker ran out of memory");
+        }
+    }
+
+    /** A spill that finds no room fails the allocation that needed it. */
+    static boolean isShortage(FromWorker answer) {
+        return List.of(SqlState.OUT_OF_MEMORY.code(), SqlState.DISK_FULL.code())
+                .contains(answer.getFailure().getSqlState());
     }
 
     private void serve(long reader, FromWorker.Pull pull) {
@@ -155,6 +174,11 @@ final class WorkerProcess {
 
     boolean isOver() {
         return isKilled || ended.isDone();
+    }
+
+    /** Whether it was ended because one of its queries found no room. */
+    boolean ranOut() {
+        return ranOut;
     }
 
     /** Whether it ended by itself before it could serve. */

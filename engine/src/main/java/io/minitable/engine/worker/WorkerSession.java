@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Temporary relations and one query at a time, in a worker. One thread at a time uses it, and its calls block; any thread
  * may cancel it. If the worker runs out of memory or ends, calls fail with 53200, which no gateway takes to another server.
+ * If it was ended for the shortage of another session, they fail with 53000, and may be tried again.
  */
 public final class WorkerSession implements QuerySession {
     /** Smaller loads wait for the query, so that a small query is one round trip. */
@@ -39,6 +40,9 @@ public final class WorkerSession implements QuerySession {
     /** Each wait for the spare is twice the last, so they add up to 51 s. */
     private static final int MAX_WAITS = 10;
 
+    /** Each shortage costs the neighbours their work, so after this many a query returns only for its last try. */
+    private static final int MAX_SHARED_SHORTAGES = 2;
+
     private final EngineWorkers workers;
     private final Map<Long, ServedScan> newScans = new HashMap<>();
     private final Map<Long, ServedScan> scans = new HashMap<>();
@@ -46,11 +50,18 @@ public final class WorkerSession implements QuerySession {
     private ToWorker.Call.Builder unsent = ToWorker.Call.newBuilder();
     private int unsentBytes;
     private boolean hasSpare;
-    private boolean foundNoRoom;
+    private @Nullable Loss loss;
     private volatile @Nullable Place place;
     private volatile CompletableFuture<FromWorker> awaited = new CompletableFuture<>();
 
     private record Place(WorkerSlot slot, WorkerProcess worker, long id) {}
+
+    /** Why a session has no worker any more. */
+    private enum Loss {
+        OWN_SHORTAGE,
+        OTHERS_SHORTAGE,
+        DEATH
+    }
 
     WorkerSession(EngineWorkers workers) {
         this.workers = workers;
@@ -59,20 +70,27 @@ public final class WorkerSession implements QuerySession {
     /**
      * Runs work that uses this session. If that finds no room in the shared worker, or loses it, it is run again from an
      * empty session, in the spare, which the session then keeps. While the spare is taken, perhaps by the query that was
-     * to blame, it tries the shared worker again.
+     * to blame, it tries the shared worker again. So does the neighbour of a shortage at first, to leave the spare to its cause.
      */
     public <T> T isolating(Supplier<T> work) {
+        int shortages = 0;
         for (int waits = 0; ; waits++) {
             try {
                 return work.get();
             } catch (MinitableException failure) {
-                if (!foundNoRoom || hasSpare || waits == MAX_WAITS) {
+                if (loss == null || hasSpare || waits == MAX_WAITS) {
                     throw failure;
                 }
             }
+            shortages += loss == Loss.OWN_SHORTAGE ? 1 : 0;
+            long steps = waits == 0 && loss == Loss.OTHERS_SHORTAGE ? 0 : 1L << waits;
+            if (shortages == MAX_SHARED_SHORTAGES) {
+                steps = (1L << MAX_WAITS) - steps;
+                waits = MAX_WAITS - 1;
+            }
             workers.retries.increment();
             leave();
-            for (long steps = 1L << waits; steps > 0 && !hasSpare; steps--) {
+            for (; steps > 0 && !hasSpare; steps--) {
                 throwIfCancelled();
                 hasSpare = Uninterruptibles.tryAcquireUninterruptibly(workers.spareIsFree, FIRST_WAIT);
             }
@@ -185,9 +203,12 @@ public final class WorkerSession implements QuerySession {
         if (answer.hasPage()) {
             return answer.getPage();
         }
-        MinitableException error = answer.hasFailure() ? errorOf(answer.getFailure()) : lost(at.worker());
-        foundNoRoom = !answer.hasFailure() || error.is(SqlState.OUT_OF_MEMORY) || error.is(SqlState.DISK_FULL);
-        throw error;
+        if (answer.hasFailure()) {
+            loss = WorkerProcess.isShortage(answer) ? Loss.OWN_SHORTAGE : null;
+            throw errorOf(answer.getFailure());
+        }
+        loss = at.worker().ranOut() ? Loss.OTHERS_SHORTAGE : Loss.DEATH;
+        throw lost(at.worker());
     }
 
     private static MinitableException errorOf(Failure failure) {
@@ -198,6 +219,10 @@ public final class WorkerSession implements QuerySession {
     }
 
     private static MinitableException lost(WorkerProcess worker) {
+        if (worker.ranOut()) {
+            return SqlState.OVERLOADED.error(
+                    "another query ran out of memory in the process that ran this one", "Run the query again.");
+        }
         return worker.failedToStart()
                 ? SqlState.IO_ERROR.error("a server could not start its query engine", "See that server's log.")
                 : SqlState.OUT_OF_MEMORY.error(
@@ -237,10 +262,10 @@ public final class WorkerSession implements QuerySession {
         Place at = place;
         if (at != null) {
             at.worker().send(ToWorker.newBuilder().setId(at.id()).setClose(Empty.getDefaultInstance()));
-            at.slot().leave(at.id(), foundNoRoom);
+            at.slot().leave(at.id());
         }
         place = null;
-        foundNoRoom = false;
+        loss = null;
     }
 
     /** Once it returns, no piece of a scan is being read. */

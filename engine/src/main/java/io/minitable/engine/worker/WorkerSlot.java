@@ -3,13 +3,11 @@ package io.minitable.engine.worker;
 import io.minitable.core.SqlState;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A place for one worker, which is started when a session needs it and ended when none does. */
@@ -26,13 +24,8 @@ final class WorkerSlot implements AutoCloseable {
     private final boolean staysWarm;
     private final Set<Long> sessions = new HashSet<>();
 
-    /** Those that were in the worker when it was retired. */
-    private final Set<Long> stragglers = new HashSet<>();
-
-    private @Nullable WorkerProcess retired;
     private @Nullable WorkerProcess worker;
     private @Nullable Future<?> idleEnd;
-    private boolean isWorn;
     private boolean isClosed;
 
     WorkerSlot(Supplier<WorkerProcess> starter, ScheduledExecutorService timer, Duration idleLimit, boolean staysWarm) {
@@ -55,15 +48,8 @@ final class WorkerSlot implements AutoCloseable {
     }
 
     private WorkerProcess running() {
-        if (isWorn && (retired == null || retired.isOver())) {
-            retired = worker;
-            stragglers.clear();
-            stragglers.addAll(sessions);
-            worker = null;
-        }
         if (worker == null || worker.isOver()) {
             sessions.clear();
-            isWorn = false;
             worker = starter.get();
             worker.ended().thenAccept(wasReady -> {
                 if (wasReady) {
@@ -81,24 +67,12 @@ final class WorkerSlot implements AutoCloseable {
         }
     }
 
-    /**
-     * Ends a session.
-     *
-     * @param foundNoRoom if so, the worker ends with its last session, since its allocators keep what they have mapped and
-     *     DuckDB may have harmed its memory. It takes no new ones, unless an earlier such worker is still in use.
-     */
-    synchronized void leave(long session, boolean foundNoRoom) {
-        if (stragglers.remove(session) && stragglers.isEmpty() && retired != null) {
-            retired.kill();
-        }
+    synchronized void leave(long session) {
         WorkerProcess left = worker;
         if (!sessions.remove(session) || left == null || isClosed) {
             return;
         }
-        isWorn |= foundNoRoom;
-        if (sessions.isEmpty() && isWorn) {
-            left.kill();
-        } else if (sessions.isEmpty() && !staysWarm) {
+        if (sessions.isEmpty() && !staysWarm) {
             idleEnd = timer.schedule(() -> endIfUnused(left), idleLimit.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
@@ -118,7 +92,7 @@ final class WorkerSlot implements AutoCloseable {
         if (isClosed || !busy.isWorkingFor(session)) {
             return;
         }
-        if (waits == MAX_CANCEL_WAITS || Set.of(session).containsAll(busy.equals(retired) ? stragglers : sessions)) {
+        if (waits == MAX_CANCEL_WAITS || Set.of(session).containsAll(sessions)) {
             busy.kill();
         } else {
             timer.schedule(() -> watch(busy, session, waits + 1), CANCEL_PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
@@ -127,13 +101,14 @@ final class WorkerSlot implements AutoCloseable {
 
     @Override
     public void close() {
-        List<WorkerProcess> last;
+        WorkerProcess last;
         synchronized (this) {
             isClosed = true;
-            last = Stream.concat(Stream.ofNullable(worker), Stream.ofNullable(retired))
-                    .toList();
+            last = worker;
         }
-        last.forEach(WorkerProcess::kill);
-        last.forEach(process -> process.ended().join());
+        if (last != null) {
+            last.kill();
+            last.ended().join();
+        }
     }
 }

@@ -10,7 +10,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowScan;
 import io.minitable.protocol.RowBatch;
-import io.minitable.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,43 +120,47 @@ class EngineWorkersTest {
         assertThat(value("SELECT 1")).isEqualTo(1);
     }
 
-    @Test
-    void aWorkerThatRanOutOfMemoryTakesNoNewQuery() {
-        try (WorkerSession neighbour = workers.session();
-                WorkerSession next = workers.session()) {
-            neighbour.queryValues("SELECT 1");
-            ProcessHandle shared = processes().getFirst();
-            try (WorkerSession greedy = workers.session()) {
-                assertFails("53200", () -> greedy.queryValues("SELECT len(list(i)) FROM range(100000000) AS t(i)"));
-            }
-            next.queryValues("SELECT 1");
-            assertThat(processes()).as("not only the worker that ran out").isNotEqualTo(List.of(shared));
-
-            assertThat(neighbour.queryValues("SELECT 2").next()).containsExactly(2);
-            assertThat(shared.isAlive()).isTrue();
-            neighbour.close();
-            shared.onExit().join();
-            assertThat(next.queryValues("SELECT 3").next()).containsExactly(3);
+    private void runOutOfMemory() {
+        try (WorkerSession greedy = workers.session()) {
+            assertFails("53200", () -> greedy.queryValues("SELECT len(list(i)) FROM range(100000000) AS t(i)"));
         }
     }
 
     @Test
-    @KnownBug(value = "only one worker at a time is retired", failsWith = "a third worker")
-    void aSecondWorkerThatRanOutOfMemoryTakesNoNewQueryEither() {
+    void noWorkerThatRanOutOfMemoryAnswersAgain() {
         try (WorkerSession first = workers.session();
-                WorkerSession second = workers.session();
-                WorkerSession next = workers.session()) {
+                WorkerSession second = workers.session()) {
             for (WorkerSession neighbour : List.of(first, second)) {
-                neighbour.queryValues("SELECT 1");
-                try (WorkerSession greedy = workers.session()) {
-                    assertFails("53200", () -> greedy.queryValues("SELECT len(list(i)) FROM range(100000000) AS t(i)"));
-                }
+                assertThat(neighbour.queryValuePage("FROM range(1000000)").getMore())
+                        .isTrue();
+                ProcessHandle shared = processes().getFirst();
+
+                runOutOfMemory();
+
+                assertFails("53000", neighbour::nextValuePage);
+                awaitEnd(shared);
             }
-            List<ProcessHandle> worn = processes();
+            assertThat(value("SELECT 3")).isEqualTo(3);
+        }
+    }
 
-            next.queryValues("SELECT 1");
+    @Test
+    void theNeighbourOfAShortageStartsAgainAndLeavesTheSpareFree() {
+        var runs = new AtomicInteger();
+        try (WorkerSession neighbour = workers.session()) {
+            Object sum = neighbour.isolating(() -> {
+                neighbour.load("given", RowBatches.of(List.of("INTEGER"), List.<Object[]>of(new Object[] {7})));
+                neighbour.queryValues("SELECT 1");
+                if (runs.incrementAndGet() == 1) {
+                    runOutOfMemory();
+                }
+                return neighbour.queryValues("SELECT sum(p0)::INTEGER FROM given")
+                        .next()[0];
+            });
 
-            assertThat(worn.containsAll(processes())).as("a third worker").isFalse();
+            assertThat(sum).isEqualTo(7);
+            assertThat(runs).hasValue(2);
+            assertThat(workers.spareIsFree.availablePermits()).isOne();
         }
     }
 

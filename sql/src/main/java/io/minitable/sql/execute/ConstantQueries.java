@@ -20,18 +20,28 @@ public final class ConstantQueries {
     /** The values of the first column, until they fill so many bytes. Blocks, and closes the session. */
     public static List<@Nullable Object> values(
             BoundQuery query, long maxBytes, WorkerSession session, Spools spools, Cancellation cancellation) {
-        try (var execution = new Execution(session, spools, cancellation)) {
+        try (session) {
             Relation exact = ExactDigits.of(query.relation(), query.variables(), false, Effort.AGGREGATES)
                     .relation();
-            Rows rows = execution.start(exact);
-            List<@Nullable Object> values = new ArrayList<>();
-            long bytes = 0;
-            for (var row = rows.next(); row != null && bytes < maxBytes; row = rows.next()) {
-                values.add(EngineValues.toSql(
-                        row[0], query.relation().columns().getFirst().type()));
-                bytes += Rows.bytesOf(row);
-            }
-            return values;
+            return session.isolating(() -> {
+                var execution = new Execution(session, spools, cancellation);
+                try {
+                    return firstValues(execution.start(exact), query, maxBytes);
+                } finally {
+                    execution.closeFeeds();
+                }
+            });
         }
+    }
+
+    private static List<@Nullable Object> firstValues(Rows rows, BoundQuery query, long maxBytes) {
+        List<@Nullable Object> values = new ArrayList<>();
+        long bytes = 0;
+        for (var row = rows.next(); row != null && bytes < maxBytes; row = rows.next()) {
+            values.add(EngineValues.toSql(
+                    row[0], query.relation().columns().getFirst().type()));
+            bytes += Rows.bytesOf(row);
+        }
+        return values;
     }
 }
