@@ -14,31 +14,41 @@ history in which it is known to be the highest. One from an earlier history is i
   that: the tablets had gone back too, and only one gateway knew that the clock had been ahead of the date.
 - Both replicas of one shard report a bound that is no higher (`ServedBounds`). Each bound covers a watermark that was beyond doubt, and all the frontiers that its process has reported since.
   So a stuck table is still answered, marked, when only the controllers restarted. The bound must be from after the new history began: in one of 400 seeds the network repeated older reports.
-  A bound outlasts a clean stop in a file. The watermark also catches up with frontiers from before the clock's break, with an unknown age, so restored controllers learn it again.
-- The watermark was parked: it had stood still for a second or two, and the controllers had recorded that. Its next rise then makes a new version of the catalog, which every node saves.
-  If no node remembers a later version than the controllers, it has not risen. The use of a saved bound makes a new version too, so an old copy of that file is known.
+  The watermark also catches up with frontiers from before the clock's break, with an unknown age, so restored controllers learn it again.
+- Every gateway has kept running since the watermark was beyond doubt, and has been given no higher one. Only gateways give watermarks out. Each heartbeat names its process and
+  the highest watermark that it got for each table, and each record holds a digest of the processes. A stuck table's record is written again when a gateway restarts.
 
-Neither of the last two counts once a node has reminded the controllers of a catalog. An independent tester (a model) showed why: the forgotten history had rebuilt the shard on a third server, and the two replicas that the restored catalog listed vouched for a watermark 15 s too low.
+The replicas' word does not count once a node has reminded the controllers of a catalog. An independent tester (a model) showed why: the forgotten history had rebuilt the shard on a third server, and the two replicas that the restored catalog listed vouched for a watermark 15 s too low.
 
-At first there were only the first two, without the file and the catching up. A plain restart of a whole cluster then left a stuck table refused, even under `on_stale = 'mark'` or `read_at`.
-A read at a fixed timestamp now needs no certainty, only a watermark that covers it.
+A read at a fixed timestamp needs no certainty, only a watermark that covers it.
 
 A request also carries the time that its caller's clock has reached. A keeper that is behind it was restored with its memory, and doubts its watermarks at once.
 
 The simulator used to switch its check of watermarks off once the controllers had gone back or were forced. It now checks them always.
 `LostHistoryTest.controllersThatWentBackGiveOutNoWatermarkAheadOfTheirClock` demanded the lower watermark as an answer. It now finds it in the status, and demands a refusal.
 
-**Cost.** A watermark that moves again after a standstill, and each clean restart of a sample server, sends the catalog to every node. That was not measured. Records and reports have new fields, and old ones replay unchanged.
-A stuck table is still refused if it was not parked when all the controllers stopped, and each shard has a replica that crashed or is down. After a crash of both, the stores are as a rule behind the watermark anyway.
+**Cost.** A gateway's heartbeat has about 20 bytes for each table whose samples it has read. Records and reports have new fields, and old ones replay unchanged.
+A stuck table is refused if all the controllers, a gateway, and a replica of each shard have restarted or are down. The error names the `read_at` that works.
 
 **Left.** With the check on, 5 of 1,000 new seeds failed, all within 4 s of a force of the controllers. In the one that was traced, those that it gave up were still running, cut off together with a gateway,
 and gave it their stuck watermark after the forced ones had given a higher. That side looks just like a healthy cluster with a stuck table, so no fix exists. The manual said
 that they do no harm, and now says this. The simulator skips those reads alone. A gateway that has heard of the force now rejects their answers.
 
-Nor can anything help if every node in reach went back with the controllers, and the clock was ahead of the date or the table is stuck: that looks just like a plain restart. The restore with memory has no test, since the simulator cannot stage it.
+Nor can anything help if every node in reach went back with the controllers, and the clock was ahead of the date: that looks just like a plain restart. The restore with memory has no test, since the simulator cannot stage it.
 
 **Test.** `ForgottenWatermarkTest`, `StuckTableTest`, and `RisingWatermarks` in every seed. Two tests that demanded a refusal while the sample servers ran on now demand the very watermark that was forgotten.
 
-**An open fault of parking,** which an independent tester (a model) found. Controllers, gateways and sample servers that are restored from copies of a parked table serve its old watermark under `mark` while every
-tablet server is still down. The code before refused. That state is just what a plain restart without the tablet servers looks like, so one of two promises must give way there. Refusing until some
-tablet server of the table has been heard would keep the stronger one. It has not been tried, and has no test.
+## A fault of an earlier fix
+
+To answer stuck tables after a restart of all nodes, a watermark that stood still was *parked*: its next rise made a new version of the catalog, which nodes save. Sample servers
+also kept their bounds in a file over a clean stop. An independent tester (a model) restored controllers, gateways and sample servers from copies, left the tablet servers down, and got a watermark
+16 s below one that had been returned. Both mechanisms are gone, and the gateways' word replaces them. That also answers a case that they did not: a crash of all controllers and one sample server just after the last rise.
+
+**Considered.** Trusting a parked watermark once a tablet server of the table has been heard. That server may be a copy too, or have been down all the while. The test restores one to show it.
+
+**Why a restart of all nodes cannot be answered.** Take two runs that begin alike: the watermark is W, and all nodes stop. In the first, some set of nodes starts again, too few for the table to move.
+In the second, their disks are copied, the whole cluster runs and returns a watermark above W, and the same set then starts from the copies, at the same date as in the first. Every node that is up has the same
+disk, date and messages in both, so it acts alike. W is a fall in the second, and no later watermark can be read in either. So both must be refused. It makes no difference whether a sample server is among those that stay down.
+The same holds if one gateway and one replica of each shard have ended while the others ran on: those others may have been cut off while the higher watermark was given out.
+
+Three older tests demanded a refusal after the sample servers alone had restarted. They now restart a gateway too, and a new one demands the very watermark where the gateways ran on.

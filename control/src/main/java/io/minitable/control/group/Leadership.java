@@ -16,6 +16,7 @@ import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.PluginBytes;
@@ -184,6 +185,11 @@ public final class Leadership implements ControlContext {
     @Override
     public boolean hasHeardEveryone() {
         return requireLeader().hasHeardEveryone();
+    }
+
+    @Override
+    public List<HeartbeatRequest> gatewayHeartbeats() {
+        return requireLeader().gatewayHeartbeats();
     }
 
     @Override

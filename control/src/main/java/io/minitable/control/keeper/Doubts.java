@@ -2,6 +2,7 @@ package io.minitable.control.keeper;
 
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
@@ -13,11 +14,9 @@ import java.util.Optional;
 /**
  * Which watermarks may be lower than one that was given out. Controllers cannot tell a restart of all of them from old copies of
  * their disks, so either begins a new <em>history</em>, as a force does. A watermark is in doubt until it has passed the time at
- * which that was noticed, or the replicas of one shard have shown that no higher one can have rested on them.
+ * which that was noticed, or witnesses have shown that no higher one was given out: all the gateways, or all the replicas of one shard.
  *
- * <p>One that stands still is <em>parked</em>, and then rises only with a new version of the catalog, which every node saves. That
- * ends a doubt too. Neither it nor the replicas' word counts if a node remembers a catalog that the controllers forgot, since that
- * may have had a later watermark, or other replicas.
+ * <p>Only a process that has kept running is a witness. Whatever a node reads from its disk may be as old as the controllers' own.
  */
 final class Doubts {
     private final ControlContext context;
@@ -28,6 +27,9 @@ final class Doubts {
 
     /** A time that a caller had reached before this clock did. Then the controllers were restored with their memory. */
     private long outrunToMicros;
+
+    /** A digest of the gateways' processes at the last {@link #lookAtGateways}. */
+    private long gateways;
 
     Doubts(ControlContext context, Ledger ledger, Reports reports) {
         this.context = context;
@@ -52,29 +54,46 @@ final class Doubts {
         if (WatermarkRule.readyBands(table).isEmpty() || (record.getHistory() == history() && !isOutrun)) {
             return false;
         }
-        if (!context.hasHeardEveryone() || record.getRecalls() != catalog().getRecalledVersionsCount()) {
-            return true;
-        }
-        boolean staysParked =
-                record.getParked() && record.getForcedAt() == catalog().getForcedAt() && !isOutrun;
-        return !staysParked
-                && WatermarkRule.servingShards(table).stream().noneMatch(shard -> servedUpTo(shard, watermark));
+        // A forgotten catalog may have had other replicas.
+        boolean knowsReplicas = record.getRecalls() == catalog().getRecalledVersionsCount();
+        return !context.hasHeardEveryone()
+                || !(gatewaysHadNoHigher(record)
+                        || (knowsReplicas
+                                && WatermarkRule.servingShards(table).stream()
+                                        .anyMatch(shard -> servedUpTo(shard, watermark))));
+    }
+
+    /** Whether the processes that ran when it was beyond doubt all run still, and have been given no higher one since. */
+    private boolean gatewaysHadNoHigher(WatermarkRecord record) {
+        List<HeartbeatRequest> heartbeats = context.gatewayHeartbeats();
+        return !heartbeats.isEmpty()
+                && digest(heartbeats) == record.getGateways()
+                && heartbeats.stream()
+                        .allMatch(heartbeat -> heartbeat.getClock().getNowMicros()
+                                        >= Math.max(noticedAtMicros, outrunToMicros)
+                                && heartbeat.getWatermarksOrDefault(record.getTableId(), 0) <= record.getWatermark());
+    }
+
+    /** Call it before records are made. One for all tables will do, since an older digest only names older processes. */
+    void lookAtGateways() {
+        gateways = digest(context.gatewayHeartbeats());
+    }
+
+    private static long digest(List<HeartbeatRequest> heartbeats) {
+        return heartbeats.stream().mapToLong(HeartbeatRequest::getProcessId).sum();
     }
 
     private CatalogState catalog() {
         return context.catalog().state();
     }
 
-    /** The record that parks a watermark, unless it is in doubt or parked already. */
-    Optional<WatermarkRecord> park(TableDescriptor table) {
+    /** The same watermark again, if it is beyond doubt and its record is of another history or of other gateways. */
+    Optional<WatermarkRecord> renewal(TableDescriptor table) {
         WatermarkRecord record = ledger.record(table.getId());
-        boolean isParked = record.getParked() && record.getHistory() == history();
-        return isParked || record.getTableId() == 0 || covers(table)
+        boolean isCurrent = record.getHistory() == history() && record.getGateways() == gateways;
+        return isCurrent || record.getTableId() == 0 || covers(table)
                 ? Optional.empty()
-                : Optional.of(beyondDoubt(record)
-                        .setParked(true)
-                        .setForcedAt(catalog().getForcedAt())
-                        .build());
+                : Optional.of(beyondDoubt(record).build());
     }
 
     /** A watermark that is about to be proposed, with the history in which it is beyond doubt. */
@@ -88,11 +107,15 @@ final class Doubts {
                 : next.toBuilder()
                         .setHistory(earlier.getHistory())
                         .setRecalls(earlier.getRecalls())
+                        .setGateways(earlier.getGateways())
                         .build();
     }
 
     private WatermarkRecord.Builder beyondDoubt(WatermarkRecord record) {
-        return record.toBuilder().setHistory(history()).setRecalls(catalog().getRecalledVersionsCount());
+        return record.toBuilder()
+                .setHistory(history())
+                .setRecalls(catalog().getRecalledVersionsCount())
+                .setGateways(gateways);
     }
 
     /**

@@ -12,6 +12,7 @@ import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
@@ -29,10 +30,8 @@ import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -55,9 +54,7 @@ public final class WatermarkKeeper implements ControlPlugin {
     private final LagMeter lag;
     private final SortedSet<Long> tablesToJudge = new TreeSet<>();
     private final List<Poll> polls = new ArrayList<>();
-    private final SortedSet<Long> tablesToPark = new TreeSet<>();
-    private Map<Long, Long> watermarksAtLastLook = Map.of();
-    private boolean touchWanted;
+    private final SortedSet<Long> tablesToRenew = new TreeSet<>();
     private boolean proposing;
     private volatile double oldestAgeSeconds = Double.NaN;
     private boolean leading;
@@ -77,7 +74,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         context.serve(
                 KeeperMethods.SAMPLE_STATUS, _ -> context.confirmLeadership().thenApply(_ -> status()));
         loop.every(Duration.ofSeconds(1), this::measureAge);
-        loop.every(Duration.ofSeconds(1), this::parkStuckTables);
+        loop.every(Duration.ofSeconds(1), this::renewRecords);
         Gauge.builder("minitable.watermark.age", () -> oldestAgeSeconds)
                 .description("Age of the oldest watermark of any table; only the controllers' leader knows it")
                 .baseUnit("seconds")
@@ -101,12 +98,12 @@ public final class WatermarkKeeper implements ControlPlugin {
     @Override
     public ByteString apply(ByteString command, CatalogEditor catalog) throws InvalidProtocolBufferException {
         WatermarkRecords raised = WatermarkRecords.parseFrom(command);
-        ledger.apply(raised, catalog);
         if (leading) {
             raised.getTablesList().stream()
-                    .filter(table -> !table.getParked())
+                    .filter(table -> table.getWatermark() > ledger.watermark(table.getTableId()))
                     .forEach(table -> lag.record(context.clock().getNowMicros() - table.getWatermark()));
         }
+        ledger.apply(raised, catalog);
         if (!polls.isEmpty()) {
             loop.execute(() -> List.copyOf(polls).stream()
                     .filter(poll -> hasReached(poll.request))
@@ -143,8 +140,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         reports.clear();
         doubts.forget();
         tablesToJudge.clear();
-        tablesToPark.clear();
-        touchWanted = false;
+        tablesToRenew.clear();
         List.copyOf(polls).forEach(poll -> Futures.complete(poll.over));
     }
 
@@ -152,62 +148,52 @@ public final class WatermarkKeeper implements ControlPlugin {
         reports.put(report);
         var _ = doubts.history();
         FrontierReportReply.Builder reply = FrontierReportReply.newBuilder();
-        Map<Long, Boolean> hasSavedBoundByTable = new TreeMap<>();
-        report.getReplicasList()
-                .forEach(replica -> hasSavedBoundByTable.merge(
-                        replica.getTableId(), replica.getBoundIsFromFile(), Boolean::logicalOr));
-        hasSavedBoundByTable.forEach((tableId, hasSavedBound) -> context.catalog()
-                .table(tableId)
-                .ifPresent(table -> {
-                    tablesToJudge.add(tableId);
+        report.getReplicasList().stream()
+                .map(ReplicaReport::getTableId)
+                .distinct()
+                .flatMap(tableId -> context.catalog().table(tableId).stream())
+                .forEach(table -> {
+                    tablesToJudge.add(table.id());
                     if (hasWatermark(table)) {
-                        reply.putWatermarks(tableId, ledger.watermark(tableId));
+                        reply.putWatermarks(table.id(), ledger.watermark(table.id()));
                     }
                     if (doubts.covers(table.descriptor())) {
-                        reply.addDoubtfulTableIds(tableId);
-                    } else {
-                        touchWanted |= hasSavedBound && hasWatermark(table);
+                        reply.addDoubtfulTableIds(table.id());
                     }
-                }));
+                });
         raise();
         return reply.build();
     }
 
-    private void parkStuckTables() {
-        Map<Long, Long> watermarks = new TreeMap<>();
+    /** A stuck table has no rise that would record the end of a doubt, or a gateway's restart. */
+    private void renewRecords() {
         if (leading) {
             context.catalog().tables().stream()
                     .filter(WatermarkKeeper::hasWatermark)
-                    .forEach(table -> watermarks.put(table.id(), ledger.watermark(table.id())));
-            watermarks.forEach((tableId, watermark) -> {
-                if (watermark.equals(watermarksAtLastLook.get(tableId))) {
-                    tablesToPark.add(tableId);
-                }
-            });
+                    .forEach(table -> tablesToRenew.add(table.id()));
             raise();
         }
-        watermarksAtLastLook = watermarks;
     }
 
     private void raise() {
-        if (proposing) {
+        if (proposing || !leading) {
             return;
         }
-        WatermarkRecords.Builder command = WatermarkRecords.newBuilder().setTouch(touchWanted);
+        doubts.lookAtGateways();
+        WatermarkRecords.Builder command = WatermarkRecords.newBuilder();
         for (long tableId : tablesToJudge) {
             context.catalog().table(tableId).flatMap(this::next).ifPresent(command::addTables);
         }
-        command.getTablesList().forEach(rise -> tablesToPark.remove(rise.getTableId()));
-        for (long tableId : tablesToPark) {
+        command.getTablesList().forEach(rise -> tablesToRenew.remove(rise.getTableId()));
+        for (long tableId : tablesToRenew) {
             context.catalog()
                     .table(tableId)
-                    .flatMap(table -> doubts.park(table.descriptor()))
+                    .flatMap(table -> doubts.renewal(table.descriptor()))
                     .ifPresent(command::addTables);
         }
         tablesToJudge.clear();
-        tablesToPark.clear();
-        touchWanted = false;
-        if (command.getTablesCount() > 0 || command.getTouch()) {
+        tablesToRenew.clear();
+        if (command.getTablesCount() > 0) {
             proposing = true;
             context.propose(this, command.build().toByteString())
                     .whenComplete((_, _) -> loop.execute(() -> {

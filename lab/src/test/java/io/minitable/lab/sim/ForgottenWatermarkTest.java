@@ -21,41 +21,42 @@ class ForgottenWatermarkTest {
     private final SampleScene scene = new SampleScene(1, Map.of("controller.repair_after", "5min"), "100%");
     private final List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
     private final List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
+    private final long tableId = scene.table().id();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restoredControllersLearnItFromTheSamplesOrRefuse(boolean samplesRestart) {
+    void restoredControllersLearnItFromTheSamplesOrRefuse(boolean witnessesRestart) {
         List<SimulatedNode.Backup> backups =
                 controllers.stream().map(SimulatedNode::backUp).toList();
         long last = writeAndGetStuck();
 
         controllers.forEach(SimulatedNode::crash);
-        if (samplesRestart) {
-            scene.cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::restart);
+        if (witnessesRestart) {
+            restartWitnesses();
         }
         controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
 
-        assertLearnedOrRefused(last, samplesRestart);
+        assertLearnedOrRefused(last, witnessesRestart);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void soDoesAForcedControllerThatHadFallenBehind(boolean samplesRestart) {
+    void soDoesAForcedControllerThatHadFallenBehind(boolean witnessesRestart) {
         SimulatedNode survivor = controllers.getLast();
         survivor.crash();
         scene.runSeconds(3);
         long last = writeAndGetStuck();
 
         controllers.forEach(SimulatedNode::crash);
-        if (samplesRestart) {
-            samples.forEach(SimulatedNode::restart);
+        if (witnessesRestart) {
+            restartWitnesses();
         }
         survivor.revive();
         scene.runSeconds(2);
         new Rescuer(scene.cluster, _ -> {}).forceControllers(survivor);
         controllers.subList(0, 2).forEach(SimulatedNode::wipe);
 
-        assertLearnedOrRefused(last, samplesRestart);
+        assertLearnedOrRefused(last, witnessesRestart);
     }
 
     @Test
@@ -120,7 +121,7 @@ class ForgottenWatermarkTest {
         long last = writeAndGetStuck();
 
         controllers.forEach(SimulatedNode::crash);
-        samples.forEach(SimulatedNode::restart);
+        restartWitnesses();
         controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
 
         assertRefusedUntilItIsAbove(last);
@@ -159,7 +160,6 @@ class ForgottenWatermarkTest {
             scene.put(1);
             scene.workload.awaitFresh(TABLE);
         }
-        long tableId = scene.table().id();
         long last = scene.watermark();
         scene.network.isolate("operator");
         scene.network.isolate("g1");
@@ -194,6 +194,137 @@ class ForgottenWatermarkTest {
         assertThatThrownBy(scene::watermark).hasMessageContaining("may have forgotten");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void nodesThatAllCameFromCopiesOfAStandstillDoNotGiveItsWatermark(int restoredTabletServers) {
+        List<SimulatedNode> servers = scene.replicas(1);
+        List<SimulatedNode> victims = scene.cluster.nodes().stream()
+                .filter(node -> node.role() != NodeRole.TABLET
+                        || servers.subList(0, restoredTabletServers).contains(node))
+                .toList();
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::pause);
+        scene.runSeconds(4);
+        List<SimulatedNode.Backup> backups =
+                victims.stream().map(SimulatedNode::backUp).toList();
+        scene.cluster.heal();
+        scene.runSeconds(10);
+        long last = scene.watermark();
+
+        scene.network.isolate("operator");
+        scene.cluster.nodes().forEach(SimulatedNode::crash);
+        victims.forEach(node -> node.restore(backups.get(victims.indexOf(node))));
+        scene.runSeconds(10);
+
+        assertThatThrownBy(() -> readAt("g1").watermark(tableId)).hasMessageContaining("may have forgotten");
+        scene.cluster.heal();
+        scene.runSeconds(10);
+        assertThat(scene.watermark()).isGreaterThan(last);
+    }
+
+    @Test
+    void theGatewaysVouchForOneThatRoseJustBeforeACrash() {
+        long last = writeAndGetStuckBriefly();
+
+        controllers.forEach(SimulatedNode::crash);
+        samples.getFirst().crash();
+        controllers.forEach(SimulatedNode::revive);
+        scene.runSeconds(10);
+
+        assertThat(scene.watermark()).isGreaterThanOrEqualTo(last);
+        scene.finish();
+    }
+
+    @Test
+    void gatewaysThatRestartedDuringTheStandstillAreWitnessesAgain() {
+        long last = writeAndGetStuck();
+        for (String gateway : List.of("g1", "g2")) {
+            scene.cluster.node(gateway).restart();
+            scene.runSeconds(3);
+            assertThat(scene.watermark()).isEqualTo(last);
+        }
+
+        controllers.forEach(SimulatedNode::crash);
+        samples.getFirst().crash();
+        controllers.forEach(SimulatedNode::revive);
+        scene.runSeconds(10);
+
+        assertThat(scene.watermark()).isEqualTo(last);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewayThatHadAHigherOneAndEndedIsNoWitness(boolean restarts) {
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        scene.runSeconds(2);
+        SimulatedNode gateway = scene.cluster.node("g1");
+        long last = readAt("g1").watermark(tableId);
+
+        samples.forEach(SimulatedNode::pause);
+        controllers.forEach(SimulatedNode::crash);
+        if (restarts) {
+            gateway.restart();
+        } else {
+            gateway.crash();
+        }
+        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
+
+        assertRefusedUntilItIsAbove(last);
+    }
+
+    @Test
+    void gatewaysThatKeptRunningVouchForWhatRestartedSamplesHaveReached() {
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        long last = writeAndGetStuck();
+
+        controllers.forEach(SimulatedNode::crash);
+        samples.forEach(SimulatedNode::restart);
+        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
+
+        assertLearnedOrRefused(last, false);
+    }
+
+    @Test
+    void restoredControllersThatAreBehindAGatewayRefuse() {
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        long last = writeAndGetStuck();
+
+        samples.forEach(SimulatedNode::pause);
+        controllers.forEach(SimulatedNode::crash);
+        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
+
+        assertRefusedUntilItIsAbove(last);
+    }
+
+    @Test
+    void afterARestartOfAllNodesItIsRefusedOnlyWhileTheTableIsStuck() {
+        long last = writeAndGetStuck();
+        List<SimulatedNode> late = scene.replicas(1).subList(0, 2);
+
+        scene.cluster.nodes().forEach(SimulatedNode::crash);
+        scene.cluster.nodes().stream().filter(node -> !late.contains(node)).forEach(SimulatedNode::revive);
+        scene.runSeconds(10);
+        assertThatThrownBy(scene::watermark).hasMessageContaining("may have forgotten");
+        assertThat(readAt("g1").covers(tableId, last)).isTrue();
+
+        late.forEach(SimulatedNode::revive);
+        scene.runSeconds(10);
+        assertThat(scene.watermark()).isGreaterThan(last);
+    }
+
+    private WatermarkReading readAt(String name) {
+        SimulatedNode gateway = scene.cluster.node(name);
+        return scene.world.await(
+                new WatermarkReader(gateway.process(), gateway.agent()).read(List.of(tableId), Duration.ofSeconds(5)));
+    }
+
+    private void restartWitnesses() {
+        samples.forEach(SimulatedNode::restart);
+        scene.cluster.node("g1").restart();
+    }
+
     private static void stopAndStart(List<SimulatedNode> nodes) {
         nodes.forEach(SimulatedNode::stop);
         nodes.forEach(SimulatedNode::revive);
@@ -213,8 +344,8 @@ class ForgottenWatermarkTest {
         return scene.watermark();
     }
 
-    private void assertLearnedOrRefused(long last, boolean samplesRestarted) {
-        if (samplesRestarted) {
+    private void assertLearnedOrRefused(long last, boolean witnessesRestarted) {
+        if (witnessesRestarted) {
             assertRefusedUntilItIsAbove(last);
         } else {
             scene.runSeconds(10);

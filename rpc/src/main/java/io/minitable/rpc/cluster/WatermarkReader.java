@@ -106,6 +106,7 @@ public final class WatermarkReader {
 
     private CompletableFuture<WatermarkReading> call(WatermarkRequest request, Duration timeout) {
         long sentNanos = loop.nanoTime();
+        long knownEra = cluster.clock().bounds().era();
         long knownVersion = cluster.catalog().version();
         WatermarkRequest dated = request.toBuilder()
                 .setReachedMicros(cluster.clock().lowerBoundMicros())
@@ -116,6 +117,12 @@ public final class WatermarkReader {
                         "these controllers are behind this node: they were restored, or given up by a force");
             }
             cluster.clock().observe(reply.getClock(), sentNanos);
+            cluster.noteWatermarks(reply);
+            long era = cluster.clock().bounds().era();
+            if (era != knownEra && era != ClusterClock.eraOf(reply.getClock())) {
+                // This node may have told the later ones that it had no watermark so high.
+                throw SqlState.UNAVAILABLE.error("the controllers have started again since they answered");
+            }
             return catalogFrom(reply.getCatalogVersion()).thenApply(catalog -> {
                 if (catalog.state().getRecalledVersionsCount() > reply.getRecalls()) {
                     throw SqlState.UNAVAILABLE.error("the controllers answered before they knew that they went back");

@@ -49,7 +49,9 @@ public final class WatermarkReading {
                             .formatted(catalog.table(tableId)
                                     .map(Catalog.Table::name)
                                     .orElse("")),
-                    "They were restarted, restored or forced. minitable.samples says what holds the watermark back.");
+                    ("They were restarted, restored or forced. minitable.samples says what holds the watermark back. To read the"
+                                    + " last one that they know, SET minitable.read_at = %d and minitable.on_stale = 'mark'.")
+                            .formatted(table(tableId).getWatermark()));
         }
         return table(tableId).getWatermark();
     }

@@ -30,7 +30,6 @@ public final class ShardFolders implements ShardFiles {
 
     private final Path shards;
     private final Path aside;
-    private final Path bounds;
 
     private record Copy(long number, String kind, long shardId) {
         static Copy of(MatchResult name) {
@@ -45,7 +44,6 @@ public final class ShardFolders implements ShardFiles {
     public ShardFolders(Path root) {
         this.shards = Folders.create(root.resolve("shards"));
         this.aside = root.resolve("aside");
-        this.bounds = root.resolve("bounds-1");
     }
 
     /** The store's folder, which may not exist. */
@@ -73,33 +71,7 @@ public final class ShardFolders implements ShardFiles {
 
     @Override
     public Optional<ByteString> history(long shardId) {
-        return read(record(shardId));
-    }
-
-    @Override
-    public void saveHistory(long shardId, ByteString record) {
-        write(record(shardId), record);
-    }
-
-    @Override
-    public void saveBounds(ByteString saved) {
-        write(bounds, saved);
-    }
-
-    @Override
-    public ByteString takeBounds() {
-        Optional<ByteString> saved = read(bounds);
-        try {
-            if (Files.deleteIfExists(bounds)) {
-                DurableFiles.syncEntryOf(shards);
-            }
-        } catch (IOException e) {
-            throw MinitableException.ofDisk("deleting " + bounds, e);
-        }
-        return saved.orElse(ByteString.EMPTY);
-    }
-
-    private static Optional<ByteString> read(Path file) {
+        Path file = record(shardId);
         if (Files.notExists(file)) {
             return Optional.empty();
         }
@@ -110,11 +82,12 @@ public final class ShardFolders implements ShardFiles {
         }
     }
 
-    private static void write(Path file, ByteString content) {
+    @Override
+    public void saveHistory(long shardId, ByteString record) {
         try {
-            DurableFiles.replace(file, Checksummed.wrap(content.toByteArray()));
+            DurableFiles.replace(record(shardId), Checksummed.wrap(record.toByteArray()));
         } catch (IOException e) {
-            throw MinitableException.ofDisk("writing " + file, e);
+            throw MinitableException.ofDisk("writing " + record(shardId), e);
         }
     }
 

@@ -26,7 +26,6 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
     private final Set<Long> damaged = new HashSet<>();
     private final SortedMap<Long, ByteString> histories = new TreeMap<>();
     private final List<Aside> aside = new ArrayList<>();
-    private ByteString bounds = ByteString.EMPTY;
 
     /** A store that was set aside, open for reading. */
     public record Aside(long shardId, Defect defect, ShardStore store) {}
@@ -38,7 +37,6 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
         copy.damaged.addAll(damaged);
         copy.histories.putAll(histories);
         copy.aside.addAll(aside);
-        copy.bounds = bounds;
         return copy;
     }
 
@@ -76,18 +74,6 @@ public final class MemoryShardStorage implements ShardStorage, ShardFiles {
     @Override
     public void saveHistory(long shardId, ByteString record) {
         histories.put(shardId, record);
-    }
-
-    @Override
-    public void saveBounds(ByteString saved) {
-        bounds = saved;
-    }
-
-    @Override
-    public ByteString takeBounds() {
-        ByteString saved = bounds;
-        bounds = ByteString.EMPTY;
-        return saved;
     }
 
     @Override

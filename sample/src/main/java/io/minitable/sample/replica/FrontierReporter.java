@@ -3,7 +3,6 @@ package io.minitable.sample.replica;
 import io.minitable.protocol.BandReport;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.ReplicaReport;
-import io.minitable.protocol.SavedBounds;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
@@ -44,7 +43,6 @@ final class FrontierReporter {
     private Map<Long, Long> watermarks = Map.of();
     private boolean scheduled;
     private boolean inFlight;
-    private boolean stopped;
     private Loop.@Nullable Timer grace;
     private boolean reportedSinceHeartbeat;
 
@@ -62,8 +60,7 @@ final class FrontierReporter {
         this.lag = new LagMeter(environment.meters(), "applied");
     }
 
-    void start(SavedBounds saved) {
-        served.restore(saved);
+    void start() {
         replicas.onChange(this::reportIfMoved);
         environment.loop().every(HEARTBEAT, () -> {
             if (!reportedSinceHeartbeat && !inFlight) {
@@ -71,12 +68,6 @@ final class FrontierReporter {
             }
             reportedSinceHeartbeat = false;
         });
-    }
-
-    /** Gives the bounds of all that it has reported. */
-    SavedBounds stop() {
-        stopped = true;
-        return served.save();
     }
 
     /** The table's watermark when the keeper last answered. It has not gone back since. */
@@ -142,9 +133,6 @@ final class FrontierReporter {
         if (grace != null) {
             grace.cancel();
             grace = null;
-        }
-        if (stopped) {
-            return;
         }
         inFlight = true;
         reportedSinceHeartbeat = true;

@@ -20,12 +20,6 @@ public interface ShardFiles {
     /** Replaces the record, atomically and durably. */
     void saveHistory(long shardId, ByteString record);
 
-    /** Writes what the server's next start is to know of its reports. */
-    void saveBounds(ByteString bounds);
-
-    /** What {@link #saveBounds} wrote, or nothing. It is durably gone afterwards. */
-    ByteString takeBounds();
-
     /**
      * Durably moves a closed store to where an operator finds it, and leaves its record. Does nothing if there is no
      * store. A damaged one may take the place of an earlier damaged one.
