@@ -72,6 +72,37 @@ class CutOffGatewayTest {
     }
 
     @Test
+    void aServerOnAnOldDiskDoesNotMakeUpItsQuorum() {
+        Node restored = cluster.node("t2");
+        var oldDisk = restored.memory.copy();
+        cutOff("far", "t1");
+        cluster.await(client.dropRole("ada"));
+
+        restored.crash();
+        restored.memory = oldDisk;
+        cluster.world.network().heal();
+        cutOff("far", "t1", "t2");
+        restored.restart();
+        cluster.runSeconds(5);
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
+    @Test
+    void serversThatRestartWithoutControllersCountAgainOnceOthersHaveAnswered() {
+        cluster.controllers().forEach(node -> node.process.pause());
+        for (String name : List.of("t1", "t2", "t3", "t4", "t5")) {
+            cluster.node(name).crash();
+            cluster.node(name).restart();
+        }
+        cluster.runSeconds(5);
+        List.of("t1", "t2", "t3").forEach(name -> cluster.node(name).crash());
+        cluster.runSeconds(5);
+
+        assertThat(mayBeginStatements()).isTrue();
+    }
+
+    @Test
     void oneThatSleptMustAskBeforeItGoesOn() {
         far.process.pause();
         cluster.await(client.dropRole("ada"));

@@ -1,5 +1,9 @@
 package io.minitable.control.agent;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.List;
+import java.util.ArrayList;
 import io.minitable.protocol.CatalogWitnesses;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * A gateway's assurance that its catalog lacks no change of meaning that has been reported done. It comes from a read of the
  * controllers' catalog or, since writes must do without them, of those of a quorum of tablet servers. The controllers report a
  * change done without this gateway's word only once every quorum has it, and the lease has run out.
+ *
+ * <p>A server that has restarted without the controllers may be on an old disk, and lack what it had. It counts only beside a whole
+ * quorum of others, until one of those has shown that it hides nothing.
  */
 public final class CatalogLease {
     /** Counted from before the read. */
@@ -32,6 +39,9 @@ public final class CatalogLease {
     /** The date counts too, because the monotonic clock stands still while a machine sleeps. */
     private record Moment(long nanos, long dateMicros) {}
 
+    /** A witness's process that may be on an old disk, and when that was first seen. */
+    private record Suspect(long run, long sinceNanos, boolean cleared) {}
+
     private final Environment environment;
     private final CatalogFollower catalog;
     private CatalogWitnesses witnesses = CatalogWitnesses.getDefaultInstance();
@@ -39,6 +49,7 @@ public final class CatalogLease {
     /** For each witness, when it was asked the last question that it has answered. The latest answer is last. */
     private final SequencedMap<String, Moment> answered = new LinkedHashMap<>();
 
+    private final Map<String, Suspect> suspects = new HashMap<>();
     private boolean reading;
     private volatile @Nullable Moment start;
     private volatile CompletableFuture<Void> renewal = new CompletableFuture<>();
@@ -56,6 +67,7 @@ public final class CatalogLease {
     void setWitnesses(CatalogWitnesses named) {
         witnesses = named;
         answered.keySet().retainAll(Set.copyOf(named.getAddressesList()));
+        suspects.keySet().retainAll(answered.keySet());
     }
 
     /** Completes once the lease holds. Any thread may ask. */
@@ -87,7 +99,10 @@ public final class CatalogLease {
         environment
                 .rpc()
                 .call(address, ControlMethods.WITNESS_CATALOG, catalog.request(false), LENGTH)
-                .thenApply(catalog::accept)
+                .thenAccept(response -> {
+                    catalog.accept(response);
+                    noteRun(address, response.getUncheckedRun());
+                })
                 .whenComplete((_, failure) -> {
                     asked.remove(address);
                     if (failure == null) {
@@ -97,13 +112,35 @@ public final class CatalogLease {
                 });
     }
 
-    private void extendByQuorum() {
-        if (witnesses.getQuorum() > 0 && answered.size() >= witnesses.getQuorum()) {
-            answered.sequencedValues().reversed().stream()
-                    .limit(witnesses.getQuorum())
-                    .min(Comparator.comparingLong(Moment::nanos))
-                    .ifPresent(this::extend);
+    private void noteRun(String address, long run) {
+        Suspect known = suspects.get(address);
+        if (run == 0) {
+            suspects.remove(address);
+        } else if (known == null || known.run != run) {
+            suspects.put(address, new Suspect(run, environment.loop().nanoTime(), false));
         }
+    }
+
+    private void extendByQuorum() {
+        int quorum = witnesses.getQuorum();
+        int withSuspects = Math.clamp(witnesses.getAddressesCount(), quorum, quorum + 1);
+        List<String> latest = new ArrayList<>();
+        int trusted = 0;
+        for (String address : quorum == 0 ? List.<String>of() : answered.sequencedKeySet().reversed()) {
+            latest.add(address);
+            Suspect suspect = suspects.get(address);
+            trusted += suspect == null || suspect.cleared ? 1 : 0;
+            if (trusted == quorum || latest.size() == withSuspects) {
+                extendBy(latest);
+                return;
+            }
+        }
+    }
+
+    private void extendBy(List<String> addresses) {
+        Moment from = addresses.stream().map(answered::get).min(Comparator.comparingLong(Moment::nanos)).orElseThrow();
+        suspects.replaceAll((_, suspect) -> from.nanos - suspect.sinceNanos >= 0 ? new Suspect(suspect.run, suspect.sinceNanos, true) : suspect);
+        extend(from);
     }
 
     private void extend(Moment from) {

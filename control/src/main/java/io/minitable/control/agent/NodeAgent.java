@@ -63,6 +63,7 @@ public final class NodeAgent implements Cluster, Role {
     private final NodeClock clock;
     private final CatalogFollower catalog;
     private final CatalogLease lease;
+    private final long run;
     private final Counter failedHeartbeats;
     private final long processId;
     private final Map<Long, Long> watermarksByTable = new TreeMap<>();
@@ -86,6 +87,7 @@ public final class NodeAgent implements Cluster, Role {
         this.clusterId = memory.clusterId();
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
         this.catalog = new CatalogFollower(environment.self().getId(), environment.loop(), controllers, memory, disk);
+        this.run = environment.random().nextLong() | 1;
         this.lease = new CatalogLease(environment, catalog);
         this.clock = new NodeClock(environment);
         this.failedHeartbeats = Counter.builder("minitable.node.heartbeats.failed")
@@ -131,7 +133,8 @@ public final class NodeAgent implements Cluster, Role {
             throw SqlState.UNAVAILABLE.error("this server has had no catalog yet");
         }
         ReadCatalogResponse.Builder response =
-                ReadCatalogResponse.newBuilder().setClusterId(clusterId).setForcedAt(last.getForcedAt());
+                ReadCatalogResponse.newBuilder().setClusterId(clusterId).setForcedAt(last.getForcedAt())
+.setUncheckedRun(catalog.current().version() == 0 ? run : 0);
         return CompletableFuture.completedFuture(
                 (last.getVersion() > request.getKnownVersion() ? response.setCatalog(last) : response).build());
     }
