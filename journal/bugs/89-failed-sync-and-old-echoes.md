@@ -14,3 +14,10 @@ The other files do not have the fault, by reading: the arbiter's and the control
 
 A process that learns that it was restored draws a new first round, but its sessions kept their echoes. Half of the time an old echo was above the new rounds, and
 confirmed reads with no round trip, so a deposed leader could answer. A new run now clears the echoes. `ContactsTest` shows it.
+
+## A wrong sample row behind a good checksum
+
+A copy of a replica took such a row along, and so could replace the sound replica by a second wrong one until the hourly audit. Each copy is now audited within 5 s of being whole, at the pace of the background audit.
+That costs the source one read of the shard's rows after each move, split or repair. `ReplicaCopyTest` shows it.
+
+**Left.** The row is served until an audit reaches it. Only a comparison with the source can find it, and a query that made one would no longer be a query of the sample.

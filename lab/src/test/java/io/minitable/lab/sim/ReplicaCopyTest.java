@@ -34,6 +34,18 @@ class ReplicaCopyTest {
     }
 
     @Test
+    void aCopyIsAuditedAtOnceAndGetsWhatItsDonorLackedFromTheSource() {
+        scene.runSeconds(4);
+        second.disks().samples().loseRow(Key.of(40L));
+        first.wipe();
+        awaitCopies(1);
+
+        scene.runUntil(() -> scene.count("sample.snapshot.rows") > backfilled);
+
+        assertThat(scene.count("sample.audit.mismatches")).isEqualTo(1);
+    }
+
+    @Test
     void splitsAndMovesScanNoTablet() {
         scene.churn();
         scene.world.await(scene.cluster.samples().splitShard(TABLE, Key.of(20L)));

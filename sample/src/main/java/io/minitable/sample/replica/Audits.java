@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Audits {
     private static final Logger LOG = LoggerFactory.getLogger(Audits.class);
     private static final int MAX_RUNNING = 64;
+    private static final Duration COPIES_INTERVAL = Duration.ofSeconds(5);
     private static final Duration HOLD = Duration.ofSeconds(1);
     private static final Duration KEEP_RESULT = Duration.ofSeconds(10);
 
@@ -49,6 +50,7 @@ final class Audits {
         tools.environment().rpc().serve(ShardMethods.AUDIT, this::serve);
         long halfNanos = interval.toNanos() / 2;
         loop.schedule(Duration.ofNanos(halfNanos + tools.environment().random().nextLong(halfNanos + 1)), this::round);
+        auditCopies();
     }
 
     private CompletableFuture<AuditReply> serve(AuditRequest request) {
@@ -76,14 +78,24 @@ final class Audits {
     }
 
     private void round() {
+        auditInTurn(List.copyOf(replicas.all())).thenRun(() -> loop.schedule(interval, this::round));
+    }
+
+    /** A copy has whatever was wrong with its donor behind a good checksum, and may have replaced a sound replica. */
+    private void auditCopies() {
+        auditInTurn(replicas.all().stream().filter(ShardReplica::takeAuditOfCopy).toList())
+                .thenRun(() -> loop.schedule(COPIES_INTERVAL, this::auditCopies));
+    }
+
+    private CompletableFuture<Void> auditInTurn(List<ShardReplica> due) {
         CompletableFuture<Void> done = Futures.done();
-        for (ShardReplica replica : List.copyOf(replicas.all())) {
+        for (ShardReplica replica : due) {
             done = done.thenCompose(_ -> auditReadyBands(replica)).exceptionallyCompose(failure -> {
                 LOG.info("The background audit of shard {} gave up: {}", replica.shardId(), failure.getMessage());
                 return Futures.done();
             });
         }
-        done.thenRun(() -> loop.schedule(interval, this::round));
+        return done;
     }
 
     private CompletableFuture<Void> auditReadyBands(ShardReplica replica) {

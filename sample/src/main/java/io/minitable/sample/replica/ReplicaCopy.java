@@ -42,6 +42,7 @@ final class ReplicaCopy {
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private CompletableFuture<Offer> asking = new CompletableFuture<>();
     private boolean cancelled;
+    private boolean succeeded;
 
     /** What a server's copies share. */
     record Tools(
@@ -66,6 +67,10 @@ final class ReplicaCopy {
     /** Completes once it will touch neither the files nor the history again. It never fails. */
     CompletableFuture<Void> ended() {
         return ended;
+    }
+
+    boolean hasSucceeded() {
+        return succeeded;
     }
 
     void cancel() {
@@ -133,6 +138,7 @@ final class ReplicaCopy {
                     if (failure == null) {
                         LOG.info("Sample shard {} has been copied from {}", shardId, from);
                         tools.meters.copies().increment();
+                        succeeded = true;
                         Futures.complete(ended);
                     } else {
                         String reason = MinitableException.from(failure).getMessage();

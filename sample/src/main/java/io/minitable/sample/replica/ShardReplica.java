@@ -45,6 +45,7 @@ final class ShardReplica {
     private boolean reconciling;
     private boolean deleted;
     private boolean stopped;
+    private boolean isUnauditedCopy;
     private long auditedRows;
     private long auditMismatches;
 
@@ -127,6 +128,13 @@ final class ShardReplica {
         auditMismatches += mismatches;
         meters.auditedRows().increment(rows);
         meters.auditMismatches().increment(mismatches);
+    }
+
+    /** True once for each copy of another replica's files, when that can be audited. */
+    boolean takeAuditOfCopy() {
+        boolean isDue = isUnauditedCopy && isWhole();
+        isUnauditedCopy &= !isDue;
+        return isDue;
     }
 
     long auditedRows() {
@@ -213,6 +221,7 @@ final class ShardReplica {
         planned.ended().thenRun(() -> {
             if (planned.equals(copy)) {
                 copy = null;
+                isUnauditedCopy = planned.hasSucceeded();
                 assign(assignment);
             }
         });
