@@ -24,3 +24,5 @@ that stayed broken passed as `refused`. All 10,000 seeds from 21,000,000 passed 
 before the cluster is whole; after that the new history would catch it.
 
 **Test.** `PlantedBugTest`, with a notice and a listed loss that are too late, restored controllers that halt, and a tablet that cannot be forced.
+
+**A judge that had become looser.** Any recovered table could list any loss, and be excused by it. Now that holds only for the one that the manual promises: all keys from 1970, of a table whose drop or truncation was forgotten, and never of the table that no command ends.

@@ -1,5 +1,6 @@
 package io.minitable.lab.sim;
 
+import io.minitable.control.state.ControlState;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
@@ -44,7 +45,9 @@ final class Rescuer {
     private final List<Runnable> openExcuses = new ArrayList<>();
 
     private final List<SimulatedNode> damaged = new ArrayList<>();
-    private final Set<Long> recoveredIds = new HashSet<>();
+    /** The recovered tables that had been dropped or truncated. */
+    private final Set<Long> revivedIds = new HashSet<>();
+
     private final List<LostWrites> newLosses = new ArrayList<>();
     private final Set<LostWrites> lossesSeen = new HashSet<>();
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
@@ -214,7 +217,10 @@ final class Rescuer {
         boolean any = false;
         for (KeptData kept : keptData()) {
             if (kept.getTableId() != 0) {
-                recoveredIds.add(kept.getTableId());
+                if (kept.getDetail().contains(ControlState.FORGOTTEN_END)
+                        && !kept.getName().equals(Operator.TABLE)) {
+                    revivedIds.add(kept.getTableId());
+                }
                 any |= world.await(cluster.control()
                         .recoverTable(kept.getTableId(), "recovered_" + kept.getTableId())
                         .handle((_, failure) -> {
@@ -246,7 +252,7 @@ final class Rescuer {
                         .formatted(
                                 Messages.range(loss.getKeys()), loss.getTableId(), Micros.toInstant(loss.getFrom())));
                 // Unless disks went back, only a force loses writes, and its notice alone has to be true.
-                if (undone.isPresent() || recoveredIds.contains(loss.getTableId())) {
+                if (undone.isPresent() || isOfARevival(loss)) {
                     excuses.addReported(
                             loss.getTableId(), Messages.range(loss.getKeys()), loss.getFrom(), world.nowNanos());
                 }
@@ -266,10 +272,16 @@ final class Rescuer {
         List.copyOf(openExcuses).forEach(Runnable::run);
     }
 
-    /** Nothing tells whether a table took writes before its drop was forgotten, so one that is recovered may list a loss. */
+    /** Nothing tells whether a table took writes before its end was forgotten, so the manual has its recovery list all of them. */
+    private boolean isOfARevival(LostWrites loss) {
+        return revivedIds.contains(loss.getTableId())
+                && loss.getFrom() == 0
+                && Messages.range(loss.getKeys()).equals(KeyRange.ALL);
+    }
+
     void requireNoFalseLoss() {
         for (LostWrites loss : newLosses) {
-            if (!sourceMayGoBack && !recoveredIds.contains(loss.getTableId())) {
+            if (!sourceMayGoBack && !isOfARevival(loss)) {
                 throw new AssertionError("a loss was reported, though nothing was lost: " + loss);
             }
         }
