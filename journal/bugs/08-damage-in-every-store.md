@@ -16,6 +16,10 @@
 
 **Cost.** The flush holds the server's loop (not measured). Several damaged stores can add up on one disk. One new call between nodes.
 
-**Left.** A tablet that is damaged in all its copies, and was written between the failures, is not mended: its rows must be [salvaged](salvage-lacked-recent-writes.md) and loaded. So it is if a store cannot be opened at all, or its log was trimmed meanwhile, which takes more than `replication.max_log_bytes` of later entries.
+**Copies that end at different writes** were not mended at first. Now a member with an earlier copy applies its kept log to that in memory, up to the entry at which the asker's copy ends (`AdvancedCopy`), and gives the rows from there.
+It gives none unless it arrives at the same branches and timestamps, and no write on the way depended on one of its own damaged rows. So the latest copy is mended, and the others take its snapshot. The replay is made again for each piece of 256 kB, and was not timed.
 
-**Test.** `DamagedStoresTest`, which has the open case as a known bug.
+**Left.** The rows must be [salvaged](salvage-lacked-recent-writes.md) and loaded if no copy has them: all are damaged in the same rows, or a store cannot be opened, or the logs were trimmed meanwhile.
+So too if over 64 MB were written between the failures, since the replay is on a running server's heap.
+
+**Test.** `DamagedStoresTest`.

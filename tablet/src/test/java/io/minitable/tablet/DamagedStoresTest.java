@@ -12,7 +12,6 @@ import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.StoreOptions;
 import io.minitable.tablet.storage.rocks.DamagedStores;
 import io.minitable.tablet.storage.rocks.RocksStore;
-import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,24 +68,29 @@ class DamagedStoresTest {
     }
 
     @Test
-    @KnownBug(
-            value = "damaged copies fill each other's holes only if they end at the same write",
-            failsWith = "a replica came back")
     void copiesThatEndAtDifferentWritesAreMended() throws IOException {
         Server leader = cluster.leader(0);
         List<Server> order = Stream.concat(members.stream().filter(server -> !server.equals(leader)), Stream.of(leader))
                 .toList();
         cluster.world.network().hold(packet -> packet.message() instanceof GroupSnapshotRequest);
+        List<String> rows = List.of();
         for (Server server : order) {
-            cluster.write(puts(0, 1, server.node().getName()));
+            // Some of these lie in each of the holes.
+            for (int key = order.indexOf(server); key < ROWS - 1; key += 97) {
+                cluster.write(puts(key, key + 1, server.node().getName()));
+            }
             cluster.world.runFor(Duration.ofSeconds(2));
+            rows = server.rowsAround(0);
             damage(members.indexOf(server));
         }
         cluster.world.runFor(Duration.ofSeconds(60));
+        assertThat(members).as("a replica came back").anyMatch(server -> server.holding(0) != null);
+        cluster.world.network().hold(_ -> false);
+        cluster.world.runFor(Duration.ofSeconds(30));
 
-        assertThat(members.stream().anyMatch(server -> server.holding(0) != null))
-                .as("a replica came back")
-                .isTrue();
+        for (Server server : members) {
+            assertThat(server.rowsAround(0)).hasSize(ROWS - 1).isEqualTo(rows);
+        }
     }
 
     @Test

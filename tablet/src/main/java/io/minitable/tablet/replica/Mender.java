@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.tablet.state.AdvancedCopy;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings back a tablet whose every replica was in a store that has been set aside. It is read from this node's damaged store, as
- * a snapshot would be, and the log does the rest. Rows that cannot be read come from another member's copy with the same rows.
+ * a snapshot would be, and the log does the rest. Rows that cannot be read come from another member's copy with the same rows,
+ * or from an earlier one that its log takes there.
  */
 final class Mender {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
@@ -57,7 +59,7 @@ final class Mender {
                 .rpc()
                 .serve(
                         TabletAdminMethods.READ_DAMAGED,
-                        request -> readOwn(
+                        request -> give(
                                 request.getCopy(),
                                 new Span(
                                         Space.ROWS,
@@ -100,17 +102,27 @@ final class Mender {
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
     }
 
+    private CompletableFuture<DamagedRowsResponse> give(TabletSnapshotHeader wanted, Span span) {
+        return readOwn(wanted, span)
+                .thenCompose(same -> isProgress(same)
+                        ? CompletableFuture.completedFuture(same)
+                        : stores.call(all -> firstProgress(all.stream()
+                                .flatMap(store -> AdvancedCopy.of(store, wanted).stream())
+                                .map(copy -> copy.read(span)))));
+    }
+
+    private static DamagedRowsResponse firstProgress(Stream<DamagedRowsResponse> reads) {
+        return reads.filter(Mender::isProgress).findFirst().orElse(DamagedRowsResponse.getDefaultInstance());
+    }
+
     /** Retry records, unlike rows, are the same only in a copy of the very same entry. */
     private CompletableFuture<DamagedRowsResponse> readOwn(TabletSnapshotHeader wanted, Span span) {
         return withCopies(
                 wanted.getRecord().getTabletId(),
-                copies -> copies.filter(copy -> span.space() == Space.ROWS
+                copies -> firstProgress(copies.filter(copy -> span.space() == Space.ROWS
                                 ? copy.hasRowsOf(wanted)
                                 : copy.header().equals(wanted))
-                        .map(copy -> copy.read(span))
-                        .filter(Mender::isProgress)
-                        .findFirst()
-                        .orElse(DamagedRowsResponse.getDefaultInstance()));
+                        .map(copy -> copy.read(span))));
     }
 
     private static boolean isProgress(DamagedRowsResponse response) {

@@ -64,6 +64,10 @@ public record DamagedTablet(StoreReader store, TabletSnapshotHeader header) {
 
     /** The span's first entries, up to the first that cannot be read. */
     public DamagedRowsResponse read(Span span) {
+        return read(store, span);
+    }
+
+    static DamagedRowsResponse read(StoreReader store, Span span) {
         DamagedRowsResponse.Builder response = DamagedRowsResponse.newBuilder();
         TabletSnapshotChunk.Builder chunk =
                 response.getChunkBuilder().setSpace(span.space().name());

@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.tablet.storage.StoreReader;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -51,7 +52,25 @@ public final class ReplayedTablets {
     private final KeyRangeMap<Boolean> absorbed = new KeyRangeMap<>();
 
     private final Map<Long, End> ends = new TreeMap<>();
+    private final Goal goal;
     private boolean isStateDamaged;
+    private long heldBytes;
+    private boolean wasEverUnsure;
+    private boolean ended;
+
+    /** Which tablets are replayed, and how far. */
+    interface Goal {
+        Goal ALL = new Goal() {};
+
+        default boolean concerns(Tablet tablet) {
+            return true;
+        }
+
+        /** Asked between entries. Once it is true, no tablet goes on. */
+        default boolean endsAt(Tablet tablet, long heldBytes) {
+            return false;
+        }
+    }
 
     /** How a tablet's kept log met its rows. */
     public enum Log {
@@ -63,13 +82,18 @@ public final class ReplayedTablets {
     /** A tablet after its last entry, which has this timestamp. */
     public record End(long tabletId, KeyRange keys, long timestamp, Log log) {}
 
-    private ReplayedTablets(DamagedStore damaged, long tableId) {
+    private ReplayedTablets(DamagedStore damaged, long tableId, Goal goal) {
+        this.goal = goal;
         this.damaged = damaged;
         this.tableId = tableId;
     }
 
     public static ReplayedTablets of(DamagedStore damaged, long tableId) {
-        ReplayedTablets replayed = new ReplayedTablets(damaged, tableId);
+        return of(damaged, tableId, Goal.ALL);
+    }
+
+    static ReplayedTablets of(DamagedStore damaged, long tableId, Goal goal) {
+        ReplayedTablets replayed = new ReplayedTablets(damaged, tableId, goal);
         // From the right, so that a tablet has had its last write before its left neighbour absorbs it.
         replayed.load().stream()
                 .sorted(Comparator.comparing((Tablet tablet) -> tablet.range().start())
@@ -101,8 +125,11 @@ public final class ReplayedTablets {
     }
 
     private void replay(Tablet tablet) {
+        if (!goal.concerns(tablet) || hasEnded(tablet)) {
+            return;
+        }
         long index = Math.max(1, tablet.appliedIndex());
-        int term = 0;
+        long term = 0;
         Log log = Log.NONE_KEPT;
         for (Iterator<List<GroupEntry>> runs = damaged.keptEntries(tablet.id()).iterator(); runs.hasNext(); ) {
             List<GroupEntry> run = runs.next();
@@ -112,14 +139,25 @@ public final class ReplayedTablets {
                 if (entry.getIndex() == index + 1 && entry.getTerm() >= term) {
                     index++;
                     term = entry.getTerm();
-                    if (!entry.getCommand().isEmpty()) {
+                    heldBytes += entry.getCommand().size();
+                    if (entry.getCommand().isEmpty()) {
+                        tablet.skip(index);
+                    } else {
                         apply(tablet, index, Formats.parse(TabletCommand.parser(), entry.getCommand()));
+                    }
+                    if (hasEnded(tablet)) {
+                        return;
                     }
                 }
             }
         }
         ends.values().removeIf(other -> tablet.range().encloses(other.keys()));
         ends.put(tablet.id(), new End(tablet.id(), tablet.range(), tablet.lastEntry(), log));
+    }
+
+    private boolean hasEnded(Tablet tablet) {
+        ended = ended || goal.endsAt(tablet, heldBytes);
+        return ended;
     }
 
     private void apply(Tablet tablet, long index, TabletCommand command) {
@@ -131,6 +169,7 @@ public final class ReplayedTablets {
                 tablet.apply(index, command, GroupMembers::getDefaultInstance).child();
         changes.forEach(change -> doubtful.remove(change.key()));
         doubtful.addAll(unsure);
+        wasEverUnsure |= !unsure.isEmpty();
         memory.write(batch -> batch.delete(ChangeLog.since(tableId, 0)));
         if (child != null) {
             replay(child);
@@ -191,12 +230,28 @@ public final class ReplayedTablets {
             try {
                 byte[] stored = damaged.get(Space.ROWS, place);
                 if (stored != null) {
+                    heldBytes += stored.length;
                     memory.write(batch -> batch.put(Space.ROWS, place, stored));
                 }
             } catch (StoreException damage) {
                 doubtful.add(key);
             }
         }
+    }
+
+    /** Whether every write so far has come out as it once did. */
+    boolean isCertain() {
+        return !wasEverUnsure;
+    }
+
+    /** Whether the damaged store has a key's row as it is now, if the replay {@link #isCertain}. */
+    boolean isUnchanged(Key key) {
+        return isOnlyStored(key) || doubtful.contains(key);
+    }
+
+    /** The rows that are not {@link #isUnchanged}. */
+    StoreReader changedRows() {
+        return memory;
     }
 
     /** By id. */
