@@ -20,6 +20,10 @@ If those cannot move, it fails at once with `55000`, and says that the word coun
 Marking the node as draining lost: on its return it would hold no replicas, and three servers would be too few for a new table. Letting the drain succeed lost too, since an operator would then retire the last copies.
 The mark is a new command in the controllers' log.
 
-**Left.** The controllers do not know Java clients, so one that is cut off with the old replicas is still served. So is a gateway that was drained but not stopped. By the argument above no fix exists for those. Their writes are kept and listed; their reads can be old.
+**Java clients.** The cut-off side cannot stop: client and replicas see the same messages as when the controllers and one server are dead, and must serve then. A lease from tablet servers is renewed by those very replicas.
+So only the force can wait, and it does for gateways only because each is a named, lasting member whose stop an operator can declare. A Java client is neither. To list them, the controllers would have to store each before its first write.
+Every client that ever crashed would then block every force until it was declared, since a silent one may only be cut off from the controllers. That ends at the operator's word, which the manual asks for already. It was not built.
+
+**Left.** A Java client that is cut off with the old replicas is still served. So is a gateway that was drained but not stopped. Their writes are kept and listed; their reads can be old.
 
 **Test.** `ForceLossesTest`, and `TwoRolesTest`, which replaces a test that demanded the force without the operator's word. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused. The old scenario stands beside it, with that outcome.

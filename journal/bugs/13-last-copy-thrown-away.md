@@ -14,7 +14,10 @@ A replica that was replaced by a snapshot or absorbed still did not wait, so a c
 
 **Cost.** A removal waits for one call to the controllers, or for 3 s and the file. While they are away, each replica that leaves a server or is replaced by a snapshot is written out once, compressed.
 
-**Left.** Only what a replica has applied counts. After a crash its last entries may be in its log alone, where nothing tells an acknowledged write from a deposed leader's leftover, so they are neither kept nor listed.
-A replica that is over 64 branches behind cannot be compared, and waits in memory as before.
+After a crash a replica was judged by what it had applied so far, while the rest was still in its log. Now no snapshot, merge or removal ends a replica that is applying committed entries.
+One that [most voters contradict](two-histories-share-a-term.md) applies the uncommitted ones too.
 
-**Test.** `ForceLossesTest`, and `ReplacedLastCopyTest` for a snapshot. The merge has no test: in every staging the server's replica of the left tablet had parted too, and never reached the merge.
+**Left.** A crash can take the news that the last entries were committed, which is stored with the next entry or within about a second. If the replica has no earlier write of the lost history, nothing tells those from a deposed leader's leftovers.
+A replica whose store takes no writes does not wait, or a full disk could never be relieved. One that is over 64 branches behind cannot be compared, and waits in memory for the controllers' verdict.
+
+**Test.** `ForceLossesTest`, `ReplacedLastCopyTest` for a snapshot, and `UnappliedEntriesTest`. The merge has no test: in every staging the server's replica of the left tablet had parted too, and never reached the merge.

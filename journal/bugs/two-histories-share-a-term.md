@@ -1,17 +1,26 @@
 # A member of a lost history passed for a follower, and overwrote acknowledged writes
 
-**Found by** the simulator: seed 37000363 at 0ca639a0 showed a voter that had followed for 100 s with another history's log. It is mended in part.
+**Found by** the simulator: seed 37000363 at 0ca639a0 showed a voter that had followed for 100 s with another history's log.
 
 **How it showed.** In a staged run, all of a tablet's servers went back in time, and the tablet went on. One server then got a later copy of its disk. It acknowledged new writes without storing them. When the leader crashed it won the election,
-and the tablet returned to the lost history. That loss was listed.
+and the tablet returned to the lost history. If the lost history had had more leaders, the other two took its snapshot, or waited for ever.
 
-**Cause.** Both histories had a leader of the same term, so their entries passed for the same, and the longer log won.
+**Cause.** Both histories had a leader of the same term, so their entries passed for the same. A trimmed log matched anything, and nothing said which of two histories stays.
 
-**Fix.** A leader counts no answer from a member that has applied more than its own log has, and begins a new term. The member then sees the difference, follows nobody, has its rows filed, and can win no election.
+**Fix.**
 
-**Cost.** One election, only after such a restore. That member is out of service until it takes a snapshot.
+- An entry's term has 64 bits: the number, and 32 random bits that its leader drew. Elections still go by the number alone.
+- A log's base keeps the last 64 terms that were trimmed, and snapshots carry them.
+- Inquiries and reports name the sender's last committed entry. A report of another history counts for nothing. A replica that most voters contradict applies its whole log, has its rows filed, and starts blank.
 
-**Left.** If the leader's log has outgrown the member's before they meet, nothing tells them apart, and the member serves the lost history's rows once it leads. A full fix needs entries that name their history, which changes the log's format, and was not tried.
-Random jumps in terms would make it rare, but not where the log is trimmed. The seed itself failed because that member's ballots made a stray replica on another server, which stayed unhealthy. That was not staged, and may still happen.
+**What failed.** The first fix had a leader begin a new term when a member had applied more than it had. That missed a leader whose log had grown longer, and stays only for leaders that are restored with their memory.
+Letting every contradicted replica go broke `ForceLossesTest`: the one server that had seen a move gave way to old copies that were out of service, so the force lost its writes. Such a replica now waits for the controllers' verdict.
 
-**Test.** `TwoHistoriesTest`, whose second test is expected to fail.
+**Considered.** Terms from the date, so that the later history wins. They trust clocks, and change what the controllers read into a term.
+
+**Cost.** The log has format 3, which earlier builds refuse. An entry takes 8 bytes more on disk and 4 on the wire, and a trimmed group's state record up to 512. Speed was not measured.
+
+**Left.** Histories whose entries were all written before this fix have no marks. Nor are they told apart if every voter was restored with its memory and the same leader went on, or if the lost one has trimmed more than 64 terms away since they parted.
+In the last case the others take its snapshot, after their own rows are filed and listed.
+
+**Test.** `TwoHistoriesTest`.

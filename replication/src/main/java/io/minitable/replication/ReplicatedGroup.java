@@ -34,6 +34,9 @@ public interface ReplicatedGroup<R> {
     /** How many entries of the log the machine has not been given yet. */
     long unappliedEntries();
 
+    /** Whether the machine is on its way through committed entries. They may be the last copy, so it should not be ended yet. */
+    boolean isApplying();
+
     /** Unless there is enough, commands use the last of some disks, so propose only small ones that are needed. */
     Room room();
 

@@ -35,6 +35,11 @@ public interface StateMachine<R> {
     /** Records the index of an entry that carries no command. */
     void skip(long index);
 
+    /** The index of the last entry that changed what the group holds, as a split does. */
+    default long shapeIndex() {
+        return 0;
+    }
+
     /** While true, nothing is applied, and the leader soon refuses proposals. */
     default boolean isBacklogged() {
         return false;

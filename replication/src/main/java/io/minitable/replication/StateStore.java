@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The durable home of a node's state machines. A crash may lose its latest changes, but only a
@@ -42,6 +43,20 @@ public interface StateStore<R> {
 
     /** Completes once the state of a replica that its group has removed may be destroyed. A restart meanwhile brings it back. */
     default CompletableFuture<Void> release(long groupId) {
+        return Futures.done();
+    }
+
+    /** Whether it is decided that the group will not go on from this replica, whose shape is later than that of most voters. */
+    default boolean isWrittenOff(long groupId) {
+        return true;
+    }
+
+    /**
+     * Completes once the state of a replica of a lost history may be destroyed.
+     *
+     * @param applyRest gives its machine the rest of its log, committed or not
+     */
+    default CompletableFuture<Void> keepParted(long groupId, Supplier<CompletableFuture<Void>> applyRest) {
         return Futures.done();
     }
 

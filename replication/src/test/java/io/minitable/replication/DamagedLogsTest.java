@@ -141,6 +141,42 @@ class DamagedLogsTest {
     }
 
     @Test
+    void entriesAfterAHoleThatAFullLogCannotHoldAreSetAside() {
+        TestGroups small = new TestGroups(
+                2,
+                3,
+                Map.of(
+                        "replication.segment_bytes",
+                        "16kb",
+                        "replication.retained_log_bytes",
+                        "32kb",
+                        "replication.max_log_bytes",
+                        "64kb"));
+        small.found(GROUP, 3);
+        TestNode busy = small.nodes.getFirst();
+        busy.store.flushes = false;
+        while (busy.disk.list().stream().noneMatch(name -> name.startsWith("log-0000000004"))) {
+            small.write(GROUP, 1);
+        }
+        small.awaitSettled(GROUP);
+        small.nodes.forEach(TestNode::crash);
+        List<String> files = busy.disk.list().stream()
+                .filter(name -> name.startsWith("log-"))
+                .toList();
+        damage(busy, 5);
+        busy.start();
+        small.create(busy, QUIET, List.of(busy));
+        for (int burst = 0; burst < 40; burst++) {
+            small.write(QUIET, 20);
+            small.world.runFor(Duration.ofMillis(200));
+        }
+
+        assertThat(busy.disk.list()).doesNotContainAnyElementsOf(files);
+        assertThat(busy.disk.aside().values())
+                .anyMatch(file -> file.toString(ISO_8859_1).contains("write 120"));
+    }
+
+    @Test
     void goodEntriesAfterAHoleOutlastAFullLog() {
         TestGroups small = new TestGroups(2, 4);
         List<TestNode> members = small.nodes.subList(0, 3);

@@ -58,6 +58,11 @@ final class Ledger implements StateMachine<Long> {
     }
 
     @Override
+    public CompletableFuture<Void> prepare(long index, ByteString command) {
+        return store.prepared;
+    }
+
+    @Override
     public Long apply(long index, ByteString command) {
         String text = command.toStringUtf8();
         State before = state;

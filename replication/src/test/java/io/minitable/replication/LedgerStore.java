@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
 import io.minitable.simulation.VirtualProcess;
 import java.time.Duration;
@@ -24,6 +25,10 @@ final class LedgerStore implements StateStore<Long> {
     int chunksStored;
     Duration chunkTime = Duration.ofMillis(20);
     Map<Long, Stored> flushed;
+    /** No command is applied before this completes. */
+    CompletableFuture<Void> prepared = Futures.done();
+    /** How far the ledger that was destroyed last had come. */
+    long destroyedIndex;
 
     private final Map<Long, Ledger> ledgers = new TreeMap<>();
     private final Map<Long, Ledger.State> arriving = new TreeMap<>();
@@ -100,7 +105,10 @@ final class LedgerStore implements StateStore<Long> {
 
     @Override
     public void destroy(long groupId) {
-        Optional.ofNullable(ledgers.remove(groupId)).ifPresent(ledger -> ledger.retired = true);
+        Optional.ofNullable(ledgers.remove(groupId)).ifPresent(ledger -> {
+            ledger.retired = true;
+            destroyedIndex = ledger.appliedIndex();
+        });
     }
 
     private boolean overlaps(long groupId, Ledger.State state) {

@@ -1,17 +1,17 @@
 package io.minitable.control.agent;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.List;
-import java.util.ArrayList;
 import io.minitable.protocol.CatalogWitnesses;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -126,7 +126,8 @@ public final class CatalogLease {
         int withSuspects = Math.clamp(witnesses.getAddressesCount(), quorum, quorum + 1);
         List<String> latest = new ArrayList<>();
         int trusted = 0;
-        for (String address : quorum == 0 ? List.<String>of() : answered.sequencedKeySet().reversed()) {
+        for (String address :
+                quorum == 0 ? List.<String>of() : answered.sequencedKeySet().reversed()) {
             latest.add(address);
             Suspect suspect = suspects.get(address);
             trusted += suspect == null || suspect.cleared ? 1 : 0;
@@ -138,8 +139,12 @@ public final class CatalogLease {
     }
 
     private void extendBy(List<String> addresses) {
-        Moment from = addresses.stream().map(answered::get).min(Comparator.comparingLong(Moment::nanos)).orElseThrow();
-        suspects.replaceAll((_, suspect) -> from.nanos - suspect.sinceNanos >= 0 ? new Suspect(suspect.run, suspect.sinceNanos, true) : suspect);
+        Moment from = addresses.stream()
+                .map(answered::get)
+                .min(Comparator.comparingLong(Moment::nanos))
+                .orElseThrow();
+        suspects.replaceAll((_, suspect) ->
+                from.nanos - suspect.sinceNanos >= 0 ? new Suspect(suspect.run, suspect.sinceNanos, true) : suspect);
         extend(from);
     }
 

@@ -132,9 +132,10 @@ public final class NodeAgent implements Cluster, Role {
         if (last.getVersion() == 0) {
             throw SqlState.UNAVAILABLE.error("this server has had no catalog yet");
         }
-        ReadCatalogResponse.Builder response =
-                ReadCatalogResponse.newBuilder().setClusterId(clusterId).setForcedAt(last.getForcedAt())
-.setUncheckedRun(catalog.current().version() == 0 ? run : 0);
+        ReadCatalogResponse.Builder response = ReadCatalogResponse.newBuilder()
+                .setClusterId(clusterId)
+                .setForcedAt(last.getForcedAt())
+                .setUncheckedRun(catalog.current().version() == 0 ? run : 0);
         return CompletableFuture.completedFuture(
                 (last.getVersion() > request.getKnownVersion() ? response.setCatalog(last) : response).build());
     }

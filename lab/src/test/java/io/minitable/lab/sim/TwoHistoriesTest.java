@@ -1,21 +1,32 @@
 package io.minitable.lab.sim;
 
-import io.minitable.testing.KnownBug;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A tablet has gone back in time on all its servers. Then one of them gets a disk from the history that was lost. */
 class TwoHistoriesTest {
     private static final long KEY = 40;
     private static final int LOST_WRITES = 200;
+    private static final Map<String, String> SHORT_LOGS = Map.of(
+            "replication.segment_bytes", "4kB",
+            "replication.retained_log_bytes", "8kB");
 
-    private final SampleScene scene = new SampleScene(1, Map.of(), "100%");
-    private final List<SimulatedNode> voters = scene.replicas(KEY);
+    private SampleScene scene;
+    private List<SimulatedNode> voters;
+    private SimulatedNode stranger;
+    private SimulatedNode.Backup lostDisk;
 
     @Test
     void aWriteThatIsAcknowledgedAfterThatSurvivesTheLeadersCrash() {
-        bringBackALostDisk(0);
+        goBack(Map.of(), 1, LOST_WRITES);
+        stranger.restore(lostDisk);
+        scene.runSeconds(5);
+        scene.workload.startOver();
 
         scene.put(KEY);
         scene.leader(KEY).crash();
@@ -25,29 +36,56 @@ class TwoHistoriesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a member of a lost history passes for a follower once the leader's log is longer",
-            failsWith = "never written")
     void itsRowsAreNotServedThoughTheTabletHasOutgrownItsLog() {
-        SimulatedNode stranger = bringBackALostDisk(2 * LOST_WRITES);
+        goBack(Map.of(), 1, LOST_WRITES);
+        write(0, 2 * LOST_WRITES);
+        stranger.restore(lostDisk);
+        scene.runSeconds(5);
+        scene.workload.startOver();
 
+        letTheStrangerLead();
+
+        scene.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void theHistoryOfMostVotersStaysThoughTheOtherHadMoreLeadersAndWrites(boolean trimmed, boolean allRestart) {
+        goBack(trimmed ? SHORT_LOGS : Map.of(), 8, 5 * LOST_WRITES);
+        scene.workload.startOver();
+        write(KEY, 3);
+        scene.runSeconds(2);
+
+        if (allRestart) {
+            voters.forEach(SimulatedNode::stop);
+        }
+        stranger.restore(lostDisk);
+        scene.cluster.heal();
+        scene.cluster.await("a whole cluster", () -> Simulation.staysWhole(scene.cluster));
+
+        assertThat(voters).filteredOn(node -> !node.disks().aside().isEmpty()).containsExactly(stranger);
+        letTheStrangerLead();
+        scene.finish();
+    }
+
+    private void letTheStrangerLead() {
         scene.cluster.await("it to lead", () -> {
             scene.leader(KEY).restart();
             scene.runSeconds(3);
             return scene.leader(KEY).equals(stranger);
         });
-
-        scene.finish();
     }
 
-    private SimulatedNode bringBackALostDisk(int writesMeanwhile) {
+    /** After one election, both histories have a leader of the same term. */
+    private void goBack(Map<String, String> settings, int lostElections, int lostWrites) {
+        scene = new SampleScene(1, settings, "100%");
+        voters = scene.replicas(KEY);
         scene.runSeconds(2);
         List<SimulatedNode.Backup> old =
                 voters.stream().map(SimulatedNode::backUp).toList();
-        // Both histories then have a leader of the same term.
-        voters.forEach(SimulatedNode::restart);
-        for (int write = 0; write < LOST_WRITES; write++) {
-            scene.put(KEY);
+        for (int election = 0; election < lostElections; election++) {
+            voters.forEach(SimulatedNode::restart);
+            write(KEY, lostWrites / lostElections);
         }
         scene.runSeconds(2);
         List<SimulatedNode.Backup> late =
@@ -55,15 +93,15 @@ class TwoHistoriesTest {
         voters.forEach(SimulatedNode::crash);
         voters.forEach(node -> node.restore(old.get(voters.indexOf(node))));
         SimulatedNode leader = scene.leader(KEY);
-        SimulatedNode follower =
+        stranger =
                 voters.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+        lostDisk = late.get(voters.indexOf(stranger));
         scene.runSeconds(5);
-        for (int write = 0; write < writesMeanwhile; write++) {
-            scene.put(0);
+    }
+
+    private void write(long key, int times) {
+        for (int write = 0; write < times; write++) {
+            scene.put(key);
         }
-        follower.restore(late.get(voters.indexOf(follower)));
-        scene.runSeconds(5);
-        scene.workload.startOver();
-        return follower;
     }
 }

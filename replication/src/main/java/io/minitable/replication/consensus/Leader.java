@@ -24,6 +24,7 @@ public final class Leader implements Role {
     private final Ticker ticker;
     private final RaftLog log;
     private final long firstIndex;
+    private final long markedTerm;
 
     private Progress[] followers = {};
     private int voterCount;
@@ -40,6 +41,7 @@ public final class Leader implements Role {
         this.ticker = contacts.ticker;
         this.log = log;
         this.firstIndex = log.lastIndex() + 1;
+        this.markedTerm = log.markTerm();
         followMembers();
         append(GroupEntry.newBuilder());
     }
@@ -309,7 +311,7 @@ public final class Leader implements Role {
         for (Progress follower : followers) {
             follower.matchedTick = follower.matchedTick(log.lastIndex());
         }
-        log.append(entry.setIndex(log.lastIndex() + 1).setTerm(log.term()).build());
+        log.append(entry.setIndex(log.lastIndex() + 1).setTerm(markedTerm).build());
     }
 
     private void followMembers() {

@@ -21,7 +21,7 @@ public sealed interface Message {
             int term,
             long membersIndex,
             long previousIndex,
-            int previousTerm,
+            long previousTerm,
             long commitIndex,
             boolean oldest,
             List<GroupEntry> entries)
@@ -47,7 +47,7 @@ public sealed interface Message {
      *
      * @param sticky to be refused while the receiver hears from a leader
      */
-    record Ballot(int term, long membersIndex, boolean preVote, boolean sticky, int lastTerm, long lastIndex)
+    record Ballot(int term, long membersIndex, boolean preVote, boolean sticky, long lastTerm, long lastIndex)
             implements Message {}
 
     /** A vote that is granted names the ballot's term. A refusal names the sender's own, and also answers a stale append. */

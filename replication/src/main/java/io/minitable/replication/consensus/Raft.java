@@ -145,7 +145,8 @@ public final class Raft {
     }
 
     /**
-     * A member that has applied more than the leader has is of a lost history, whose entries may have this very term. It would
+     * A member that has applied more than the leader has is of a lost history, whose entries may have this very term
+     * and mark, if the leader was restored with its memory. It would
      * acknowledge what it does not store, and win the next election. In a new term the logs differ, and this one is the later.
      */
     private void receive(Leader leader, Session from, Message.Ack ack) {
@@ -170,10 +171,13 @@ public final class Raft {
         if (hasDiverged()) {
             return;
         }
-        if (role instanceof Candidate) {
+        // Two histories can each have a leader of one term, and what matched the one's log need not match the other's.
+        if (role instanceof Candidate
+                || (role instanceof Follower
+                        && leaderId() != 0
+                        && leaderId() != from.node().getId())) {
             resign();
         }
-        // Two histories can each have a leader of one term.
         if (role instanceof Follower follower) {
             follower.receive(from, append, ticker.now());
         }
@@ -307,7 +311,7 @@ public final class Raft {
         return ballot.lastTerm() != lastTerm() ? ballot.lastTerm() > lastTerm() : ballot.lastIndex() >= log.lastIndex();
     }
 
-    private int lastTerm() {
+    private long lastTerm() {
         return log.termAt(log.lastIndex());
     }
 

@@ -20,10 +20,13 @@ public interface RaftLog {
     long lastIndex();
 
     /** The term at an index from the base to the last. */
-    int termAt(long index);
+    long termAt(long index);
+
+    /** The present term with a new {@link Terms mark}, for all the entries of its leader. */
+    long markTerm();
 
     /** Whether the history up to this index is the one in which it has this term. */
-    boolean matches(long index, int term);
+    boolean matches(long index, long term);
 
     /** Adds an entry, dropping any from its index on. Throws rather than drop a committed one. */
     void append(GroupEntry entry);

@@ -44,7 +44,7 @@ public final class FlatMessages {
         switch (message) {
             case Message.Append append -> {
                 buffer.put(APPEND).putLong(append.membersIndex()).putLong(append.previousIndex());
-                buffer.putInt(append.previousTerm())
+                buffer.putLong(append.previousTerm())
                         .putLong(append.commitIndex())
                         .put(flag(append.oldest()));
                 buffer.putInt(append.entries().size());
@@ -59,7 +59,7 @@ public final class FlatMessages {
                         .putLong(ballot.membersIndex())
                         .put(flag(ballot.preVote()))
                         .put(flag(ballot.sticky()));
-                buffer.putInt(ballot.lastTerm()).putLong(ballot.lastIndex());
+                buffer.putLong(ballot.lastTerm()).putLong(ballot.lastIndex());
             }
             case Message.Vote vote -> buffer.put(VOTE).put(flag(vote.preVote())).put(flag(vote.granted()));
             case Message.TakeOver takeOver -> buffer.put(TAKE_OVER).putLong(takeOver.lastIndex());
@@ -70,7 +70,7 @@ public final class FlatMessages {
         ByteString content = entry.hasMembers() ? entry.getMembers().toByteString() : entry.getCommand();
         reserve(MAX_FIXED_BYTES + content.size());
         content.copyTo(
-                buffer.putInt(entry.getTerm()).put(flag(entry.hasMembers())).putInt(content.size()));
+                buffer.putLong(entry.getTerm()).put(flag(entry.hasMembers())).putInt(content.size()));
     }
 
     public static void read(ByteString bytes, Reader reader) {
@@ -92,7 +92,7 @@ public final class FlatMessages {
         return switch (kind) {
             case APPEND -> append(term, in.getLong(), in.getLong(), in);
             case ACK -> new Message.Ack(term, flag(in), in.getLong(), in.getLong(), in.getLong(), in.getLong());
-            case BALLOT -> new Message.Ballot(term, in.getLong(), flag(in), flag(in), in.getInt(), in.getLong());
+            case BALLOT -> new Message.Ballot(term, in.getLong(), flag(in), flag(in), in.getLong(), in.getLong());
             case VOTE -> new Message.Vote(term, flag(in), flag(in));
             case TAKE_OVER -> new Message.TakeOver(term, in.getLong());
             default -> throw new IllegalArgumentException("a Raft message of the unknown kind " + kind);
@@ -101,7 +101,7 @@ public final class FlatMessages {
 
     private static Message.Append append(int term, long membersIndex, long previousIndex, ByteBuffer in) {
         return new Message.Append(
-                term, membersIndex, previousIndex, in.getInt(), in.getLong(), flag(in), entries(previousIndex, in));
+                term, membersIndex, previousIndex, in.getLong(), in.getLong(), flag(in), entries(previousIndex, in));
     }
 
     /** Commands are copied, so that one which waits to be applied does not keep its whole batch on the heap. */
@@ -109,7 +109,7 @@ public final class FlatMessages {
         GroupEntry[] entries = new GroupEntry[in.getInt()];
         for (int i = 0; i < entries.length; i++) {
             GroupEntry.Builder entry =
-                    GroupEntry.newBuilder().setIndex(previousIndex + 1 + i).setTerm(in.getInt());
+                    GroupEntry.newBuilder().setIndex(previousIndex + 1 + i).setTerm(in.getLong());
             boolean changesMembers = flag(in);
             ByteString content = ByteString.copyFrom(in, in.getInt());
             entries[i] = (changesMembers ? entry.setMembers(members(content)) : entry.setCommand(content)).build();

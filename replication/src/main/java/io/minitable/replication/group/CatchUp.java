@@ -50,6 +50,9 @@ final class CatchUp<R> {
 
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
 
+    /** When each member of another history last showed that it is. */
+    private final Map<Long, Long> partedTicks = new LinkedHashMap<>();
+
     private GroupMembers newestMembers = GroupMembers.getDefaultInstance();
     private @Nullable NodeRef contact;
     private CompletableFuture<Void> transfer = Futures.done();
@@ -104,6 +107,8 @@ final class CatchUp<R> {
                         .setLastTerm(log.end().term())
                         .setLastIndex(log.lastIndex())
                         .setCommitIndex(log.commitIndex())
+                        .setCommitTerm(log.committedEnd().term())
+                        .setParted(log.contradicts(LogEnd.of(inquiry.getCommitted())))
                         .setDamaged(log.damage().exists())
                         .setMembers(log.committedMembers())
                         .setRun(surroundings.outbox().rounds().run())
@@ -116,10 +121,15 @@ final class CatchUp<R> {
     void answer(NodeRef asker, GroupMessage.Inquiry inquiry) {
         GroupMessage.Report.Builder standing = GroupMessage.Report.newBuilder()
                 .setSnapshotIndex(replica.snapshotIndex())
+                .setShapeIndex(replica.shapeIndex())
                 .addIncarnations(replica.incarnation().asKnown());
         report(surroundings, log, asker, inquiry, standing);
         if ((log.isBlank() || replica.isAlone()) && contact == null) {
             contact = asker;
+        }
+        // It may think that it leads, and so would never ask.
+        if (replica.isOpen() && log.contradicts(LogEnd.of(inquiry.getCommitted()))) {
+            inquireIfDue(LEADERLESS_TICKS);
         }
     }
 
@@ -166,7 +176,7 @@ final class CatchUp<R> {
     }
 
     /** The latest sender counts, and not the highest index: only a node that is gone may have known that to be committed. */
-    private void noteOldest(long index, int term) {
+    private void noteOldest(long index, long term) {
         if (!log.matches(index, term)) {
             missingIndex = index;
         }
@@ -190,10 +200,7 @@ final class CatchUp<R> {
         if (!replica.isOpen() || !(needy || ticker.since(ledTick) > LEADERLESS_TICKS)) {
             return;
         }
-        if (ticker.now() >= nextInquiryTick) {
-            nextInquiryTick = ticker.now() + (needy ? INQUIRY_TICKS : LEADERLESS_TICKS);
-            inquire();
-        }
+        inquireIfDue(needy ? INQUIRY_TICKS : LEADERLESS_TICKS);
         if (!replica.hasJoined() && ticker.since(ledTick) % COMPLAINT_TICKS == COMPLAINT_TICKS / 4) {
             complain();
         }
@@ -258,6 +265,11 @@ final class CatchUp<R> {
         if (report.getNonce() != replica.incarnation().nonce() || !replica.isOpen()) {
             return;
         }
+        if (report.getParted() || log.contradicts(new LogEnd(report.getCommitTerm(), report.getCommitIndex()))) {
+            noteParted(sender, report);
+            return;
+        }
+        partedTicks.remove(sender.getId());
         if (report.getMembers().getIndex() > newestMembers.getIndex()) {
             newestMembers = report.getMembers();
         }
@@ -284,6 +296,35 @@ final class CatchUp<R> {
         }
     }
 
+    /**
+     * Nothing is taken from a member of another history, and the one that most voters have stays. But voters from before a move or
+     * a split may be kept out of service, so that the group can be forced on from this replica.
+     */
+    private void noteParted(NodeRef sender, GroupMessage.Report report) {
+        peers.remove(sender.getId());
+        if (replica.isApplying()
+                || (report.getShapeIndex() < replica.shapeIndex() && !host.store.isWrittenOff(log.groupId()))) {
+            return;
+        }
+        partedTicks.put(sender.getId(), ticker.now());
+        partedTicks.values().removeIf(tick -> ticker.since(tick) >= FRESH_TICKS);
+        List<NodeRef> voters = log.committedMembers().getVotersList();
+        if (2
+                        * voters.stream()
+                                .filter(voter -> partedTicks.containsKey(voter.getId()))
+                                .count()
+                > voters.size()) {
+            host.part(replica);
+        }
+    }
+
+    private void inquireIfDue(int pauseTicks) {
+        if (ticker.now() >= nextInquiryTick) {
+            nextInquiryTick = ticker.now() + pauseTicks;
+            inquire();
+        }
+    }
+
     private void inquire() {
         Map<Long, NodeRef> targets = Members.others(
                 List.of(log.committedMembers(), log.effectiveMembers(), newestMembers), surroundings.selfId());
@@ -299,6 +340,7 @@ final class CatchUp<R> {
                         .setNonce(replica.incarnation().nonce())
                         .setIncarnation(announces ? replica.incarnation().number() : 0)
                         .setRun(surroundings.outbox().rounds().run())
+                        .setCommitted(log.committedEnd().stored())
                         .setAppliedIndex(replica.appliedIndex()))
                 .build();
         targets.values().forEach(target -> surroundings.outbox().send(target, inquiry));
@@ -321,7 +363,7 @@ final class CatchUp<R> {
         if (!replica.hasJoined() && mayJoin()) {
 
             replica.rejoin();
-        } else if (needsSnapshot()) {
+        } else if (needsSnapshot() && !replica.isApplying()) {
             // A blank replica can use any snapshot, and only a node that is gone may have had the one that was offered.
             long neededIndex = log.isBlank() ? 1 : Math.max(missingIndex, log.baseIndex());
             fresh().filter(peer -> peer.snapshotIndex() >= neededIndex)

@@ -16,6 +16,7 @@ enum Event {
     REWOUND,
     MEMBERS_CHANGED,
     REMOVED,
+    PARTED,
     FORCED,
     PROPOSAL_REFUSED,
     APPEND_DROPPED,

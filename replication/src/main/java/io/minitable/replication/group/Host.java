@@ -52,6 +52,7 @@ public final class Host<R> implements ReplicationHost<R> {
             GroupMembers.newBuilder().setIndex(Long.MAX_VALUE).build();
     private static final GroupMembers ENDED =
             GroupMembers.newBuilder().setIndex(Long.MAX_VALUE - 1).build();
+    private static final GroupMembers PARTED = GroupMembers.getDefaultInstance();
     private static final int MAX_REMNANTS = 10_000;
     private static final int CHORE_TICKS = 20;
 
@@ -216,7 +217,7 @@ public final class Host<R> implements ReplicationHost<R> {
     @Override
     public void supplant(long groupId, GroupMembers members) {
         Replica<R> replica = replicas.get(groupId);
-        if (replica != null) {
+        if (replica != null && !replica.isApplying()) {
             remove(replica, members, () -> store.release(groupId));
         }
     }
@@ -247,18 +248,31 @@ public final class Host<R> implements ReplicationHost<R> {
     public void withdraw(long groupId, Supplier<CompletableFuture<Void>> salvage) {
         Replica<R> replica = replicas.get(groupId);
         if (replica != null) {
-            StateMachine<R> machine =
-                    replica.applier().hasState() ? replica.applier().machine() : null;
-            LogRemainder<R> remainder = new LogRemainder<>(
-                    surroundings.environment(),
-                    replica.log(),
-                    machine,
-                    replica.applier().appliedIndex());
+            LogRemainder<R> remainder = remainderOf(replica);
             remove(
                     replica,
                     replica.log().committedMembers(),
                     () -> remainder.apply().thenCompose(_ -> salvage.get()));
         }
+    }
+
+    /** Ends a replica whose history most voters have left. Any of the group's leaders can invite this node again. */
+    void part(Replica<R> replica) {
+        LOGGER.error(
+                "most voters of group {} have gone on in another history, so this replica is replaced", replica.id());
+        count(Event.PARTED);
+        replica.incarnation().disown();
+        LogRemainder<R> remainder = remainderOf(replica);
+        remove(replica, PARTED, () -> store.keepParted(replica.id(), remainder::apply));
+    }
+
+    private LogRemainder<R> remainderOf(Replica<R> replica) {
+        Applier<R> applier = replica.applier();
+        return new LogRemainder<>(
+                surroundings.environment(),
+                replica.log(),
+                applier.hasState() ? applier.machine() : null,
+                applier.appliedIndex());
     }
 
     @Override

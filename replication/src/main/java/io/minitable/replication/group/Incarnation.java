@@ -151,6 +151,15 @@ final class Incarnation {
                 .build());
     }
 
+    /** Stores that the disk vouches for no promise, since those of the history that went on were made with another. */
+    void disown() {
+        log.setIncarnations(log.incarnations().toBuilder()
+                .setClosed(-1)
+                .clearOpenedRun()
+                .clearFencedIds()
+                .build());
+    }
+
     private GroupLives withFences(GroupLives.Builder stored) {
         return stored.setTicket(peers.arbiters().ticket())
                 .clearFencedIds()

@@ -36,9 +36,10 @@ final class Leap {
                             .setIndex(index)
                             .addVoters(environment.self())
                             .build();
+                    log.raiseTerm(log.term() + TERMS);
                     log.reset(GroupPosition.newBuilder()
                             .setIndex(index)
-                            .setTerm(log.term() + TERMS)
+                            .setTerm(log.markTerm())
                             .setMembers(alone)
                             .setLeaptFromIndex(replica.appliedIndex())
                             .build());

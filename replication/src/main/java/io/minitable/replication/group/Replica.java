@@ -18,6 +18,7 @@ import io.minitable.replication.StateMachine;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Session;
+import io.minitable.replication.consensus.Terms;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.rejoin.Rejoin;
@@ -115,7 +116,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
                 && catchUp.leaderCommitIndex() - appliedIndex() <= surroundings.maxPending();
         return new ReplicaStatus(
                 log.term(),
-                log.end().term(),
+                Terms.number(log.end().term()),
                 log.lastIndex(),
                 appliedIndex(),
                 applier.hasState(),
@@ -212,6 +213,12 @@ final class Replica<R> implements ReplicatedGroup<R> {
         return new LogEntries(log());
     }
 
+    @Override
+    public boolean isApplying() {
+        StateMachine<R> machine = applier.machine();
+        return machine != null && applier.hasState() && appliedIndex() < log.commitIndex() && !machine.isBacklogged();
+    }
+
     long appliedIndex() {
         return applier.appliedIndex();
     }
@@ -262,6 +269,11 @@ final class Replica<R> implements ReplicatedGroup<R> {
     /** The index of the snapshot that this replica could give, or 0. */
     long snapshotIndex() {
         return appliedIndex() <= log.commitIndex() ? appliedIndex() : 0;
+    }
+
+    long shapeIndex() {
+        StateMachine<R> machine = applier.machine();
+        return Math.max(log.committedMembers().getIndex(), machine == null ? 0 : machine.shapeIndex());
     }
 
     boolean isRemovedBy(GroupMembers members) {

@@ -119,7 +119,7 @@ final class Sources {
             throw SqlState.OVERLOADED.error("no snapshot can be given now");
         }
         Transfer transfer =
-                new Transfer(request, machine.snapshot(), replica.log().positionAt(replica.snapshotIndex()));
+                new Transfer(request, machine.snapshot(), replica.log().baseAt(replica.snapshotIndex()));
         transfers.put(request.getHandle(), transfer);
         return transfer;
     }

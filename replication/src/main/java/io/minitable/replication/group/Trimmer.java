@@ -73,12 +73,23 @@ final class Trimmer<R> {
     private void rescueFragments(GroupLog log, int cut) {
         SharedLog shared = surroundings.sharedLog();
         LogLimits limits = shared.limits();
-        if (log.damage().fragmentBytes() <= (long) limits.maxSegments() * limits.segmentBytes() / 2) {
+        if (!log.damage().fillsHalfTheLog()) {
             relocating = relocating
                     || (2 * shared.segmentCount() > limits.maxSegments()
                             && log.damage().relocate(cut, this::relocated));
-        } else if (shared.segmentCount() > limits.maxSegments() && log.damage().dropFragments()) {
-            LOGGER.error("the log is full, so group {} gives up the entries after its damage", log.groupId());
+        } else if (shared.segmentCount() > limits.maxSegments() && !relocating && !shared.isDiskFull()) {
+            relocating = true;
+            var _ = log.damage().setFragmentsAside().whenComplete((_, failure) -> {
+                relocating = false;
+                if (failure == null) {
+                    relocated();
+                    LOGGER.error(
+                            "the log is full, so group {} has set the entries after its damage aside", log.groupId());
+                } else {
+                    LOGGER.warn(
+                            "the entries after the damage of group {} cannot be set aside yet", log.groupId(), failure);
+                }
+            });
         }
     }
 

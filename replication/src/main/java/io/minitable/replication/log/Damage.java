@@ -5,8 +5,10 @@ import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
+import io.minitable.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -54,9 +56,13 @@ public final class Damage {
         fragments.clear();
     }
 
-    /** The size of the entries beyond the holes. */
-    public long fragmentBytes() {
-        return entries().mapToLong(entry -> entry.sizeBytes).sum();
+    /** Whether the entries beyond the holes take over half of what the log may hold, in bytes or in records. */
+    public boolean fillsHalfTheLog() {
+        LogLimits limits = shared.limits();
+        LongSummaryStatistics sizes =
+                entries().mapToLong(entry -> entry.sizeBytes).summaryStatistics();
+        return 2 * sizes.getSum() > (long) limits.maxSegments() * limits.segmentBytes()
+                || 2 * sizes.getCount() > (long) limits.maxSegments() * limits.segmentRecords();
     }
 
     /** Begins to copy some entries from beyond the holes out of the segments before one, if any are there, and says so. */
@@ -93,9 +99,17 @@ public final class Damage {
         return exists() ? fragments.stream().flatMap(fragment -> fragment.entries.stream()) : Stream.empty();
     }
 
-    /** Gives up the entries beyond the holes, so that their segments can go. Says whether there were any. */
-    public boolean dropFragments() {
-        return fragments.removeIf(_ -> true);
+    /** Copies the segments with the entries beyond the holes aside, and only then gives those up, so that the segments can go. */
+    public CompletableFuture<Void> setFragmentsAside() {
+        CompletableFuture<Void> copied = Futures.done();
+        for (int segment : entries()
+                .mapToInt(entry -> Segments.segment(entry.position))
+                .distinct()
+                .toArray()) {
+            copied = copied.thenCompose(
+                    _ -> fragments.isEmpty() ? Futures.done() : shared.copyAside(segment, log.groupId()));
+        }
+        return copied.thenRun(fragments::clear);
     }
 
     /** Starts the log after a hole whose entries the state machine has applied and stored. */
@@ -125,7 +139,7 @@ public final class Damage {
     /** A committed index in a fragment or in the hole before it, if its term and members can be told. */
     private Optional<GroupPosition> positionAt(Fragment fragment, long index) {
         long nearest = Math.max(index, fragment.previous.index());
-        int term = fragment.at(nearest).term();
+        long term = fragment.at(nearest).term();
         boolean amongEntries = index > fragment.previous.index();
         if (!amongEntries
                 && (fragment.membersIndex == 0 || (index < nearest && term != log.termAt(log.commitIndex())))) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Where one entry lies in the shared log, with its content for as long as that is on the heap. */
 public final class Entry {
     private final long index;
-    private final int term;
+    private final long term;
     private final @Nullable GroupMembers members;
     final long position;
     final int sizeBytes;
@@ -27,7 +27,7 @@ public final class Entry {
         return index;
     }
 
-    public int term() {
+    public long term() {
         return term;
     }
 

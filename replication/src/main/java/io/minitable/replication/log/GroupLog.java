@@ -10,6 +10,7 @@ import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
 import io.minitable.replication.consensus.RaftLog;
+import io.minitable.replication.consensus.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -100,13 +101,36 @@ public final class GroupLog implements RaftLog {
     }
 
     @Override
-    public int termAt(long index) {
+    public long termAt(long index) {
         return index == base.getIndex() ? base.getTerm() : entry(index).term();
     }
 
     @Override
-    public boolean matches(long index, int expectedTerm) {
-        return !isBlank() && (index < baseIndex() || (index <= lastIndex() && termAt(index) == expectedTerm));
+    public long markTerm() {
+        return Terms.marked(term, shared.drawMark());
+    }
+
+    @Override
+    public boolean matches(long index, long expectedTerm) {
+        if (index < baseIndex()) {
+            return TrimmedTerms.mayInclude(base, expectedTerm);
+        }
+        return !isBlank() && index <= lastIndex() && termAt(index) == expectedTerm;
+    }
+
+    /** The last entry that is known to be committed. */
+    public LogEnd committedEnd() {
+        return new LogEnd(termAt(commitIndex), commitIndex);
+    }
+
+    /** Whether an entry that another replica has committed cannot be of one history with those that this one has. */
+    public boolean contradicts(LogEnd committed) {
+        if (isBlank() || committed.index() == 0) {
+            return false;
+        }
+        return committed.index() <= commitIndex
+                ? !matches(committed.index(), committed.term())
+                : committed.term() < termAt(commitIndex);
     }
 
     public Entry entry(long index) {
@@ -132,7 +156,14 @@ public final class GroupLog implements RaftLog {
         return membersAt(Long.MAX_VALUE);
     }
 
-    public GroupPosition positionAt(long index) {
+    /** A committed point that can be a log's base. */
+    public GroupPosition baseAt(long index) {
+        return positionAt(index).toBuilder()
+                .addAllEarlierTerms(TrimmedTerms.before(base, entries.subList(0, slot(index) + 1)))
+                .build();
+    }
+
+    private GroupPosition positionAt(long index) {
         return GroupPosition.newBuilder()
                 .setIndex(index)
                 .setTerm(termAt(index))
@@ -228,7 +259,7 @@ public final class GroupLog implements RaftLog {
         base = newBase;
         commitIndex = newBase.getIndex();
         evictedIndex = newBase.getIndex();
-        raiseTerm(newBase.getTerm());
+        raiseTerm(Terms.number(newBase.getTerm()));
         writeState(true);
         promisePosition = statePosition;
     }
@@ -328,7 +359,7 @@ public final class GroupLog implements RaftLog {
     /** Moves the base up to a committed index, and the stored state out of the segments before one. */
     public void trim(long index, int segment) {
         if (index > baseIndex()) {
-            GroupPosition newBase = positionAt(index);
+            GroupPosition newBase = baseAt(index);
             forget(entries.subList(0, slot(index) + 1));
             memberChanges.removeIf(members -> members.getIndex() <= index);
             base = newBase;
@@ -415,9 +446,9 @@ public final class GroupLog implements RaftLog {
     }
 
     private GroupLogRecord.Builder record(GroupEntry next) {
-        int previousTerm = termAt(lastIndex());
+        long previousTerm = termAt(lastIndex());
         return record().setPreviousTerm(previousTerm == next.getTerm() ? 0 : previousTerm)
-                .setTerm(term == next.getTerm() ? 0 : term)
+                .setTerm(term == Terms.number(next.getTerm()) ? 0 : term)
                 .setMembersIndex(effectiveMembers().getIndex());
     }
 

@@ -3,14 +3,14 @@ package io.minitable.replication.log;
 import io.minitable.protocol.GroupLogEnd;
 
 /** The last entry of a log. Of two logs, the one with the greater end is the more complete. */
-public record LogEnd(int term, long index) implements Comparable<LogEnd> {
+public record LogEnd(long term, long index) implements Comparable<LogEnd> {
     /** After every real end. */
-    static final LogEnd UNKNOWN = new LogEnd(Integer.MAX_VALUE, Long.MAX_VALUE);
+    static final LogEnd UNKNOWN = new LogEnd(Long.MAX_VALUE, Long.MAX_VALUE);
 
     static final LogEnd NONE = new LogEnd(0, 0);
 
     public static LogEnd of(GroupLogEnd stored) {
-        return new LogEnd(stored.getTerm(), stored.getIndex());
+        return stored.getIndex() == UNKNOWN.index ? UNKNOWN : new LogEnd(stored.getTerm(), stored.getIndex());
     }
 
     public GroupLogEnd stored() {
@@ -19,7 +19,7 @@ public record LogEnd(int term, long index) implements Comparable<LogEnd> {
 
     @Override
     public int compareTo(LogEnd other) {
-        return term != other.term ? Integer.compare(term, other.term) : Long.compare(index, other.index);
+        return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
     }
 
     public boolean isAfter(LogEnd other) {

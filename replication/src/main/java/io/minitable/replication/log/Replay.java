@@ -5,6 +5,7 @@ import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
+import io.minitable.replication.consensus.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ final class Replay {
             }
             open = extended;
             end = extended.end();
-            term = Math.max(term, Math.max(entry.getTerm(), record.getTerm()));
+            term = Math.max(term, Math.max(Terms.number(entry.getTerm()), record.getTerm()));
         } else {
             add(record.getState(), position);
         }

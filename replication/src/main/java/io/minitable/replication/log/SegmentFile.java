@@ -38,8 +38,4 @@ public record SegmentFile(int number, OptionalLong secret) {
     public long salt(int offset) {
         return secret.isEmpty() ? number : secret.getAsLong() ^ offset;
     }
-
-    int format() {
-        return secret.isEmpty() ? 1 : 2;
-    }
 }

@@ -11,6 +11,7 @@ import io.minitable.replication.disk.Frames;
 import io.minitable.replication.disk.ReadableContent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,9 +30,13 @@ final class Segments {
 
     private static final String SPARE_PREFIX = "spare-";
     private static final int MAX_SPARES = 3;
+    /** Format 2 brought the secret, and format 3 marked terms. */
+    private static final short FORMAT = 3;
+
     private static final int MAGIC = 0x4d544c47;
 
     private final Disk disk;
+    private final Set<Integer> outdated = new HashSet<>();
     private final Map<Integer, SegmentFile> files = new ConcurrentHashMap<>();
     private final Set<Integer> withBadSectors = ConcurrentHashMap.newKeySet();
     private final Queue<String> spares = new ConcurrentLinkedQueue<>();
@@ -57,9 +62,9 @@ final class Segments {
         return files.keySet().stream().sorted().toList();
     }
 
-    /** Whether a segment exists in a format that must take no more of users' values. */
+    /** Whether a segment that has been scanned is in a format that must take no more records. */
     boolean isOutdated(int segment) {
-        return files.containsKey(segment) && file(segment).secret().isEmpty();
+        return outdated.contains(segment);
     }
 
     /** Writes records after the last ones of a segment, or after the header of a new one. */
@@ -77,20 +82,22 @@ final class Segments {
         int start = first ? 0 : offset(position);
         if (first) {
             Optional.ofNullable(spares.poll()).ifPresent(spare -> disk.rename(spare, name));
-            buffer.putInt(MAGIC).putShort((short) file.format()).putShort((short) ~file.format());
+            buffer.putInt(MAGIC).putShort(FORMAT).putShort((short) ~FORMAT);
         }
         records.forEach(record -> Frames.put(buffer, record, file.salt(start + buffer.position())));
         disk.write(name, start, buffer.flip());
         disk.sync(name);
     }
 
-    /** Reads entries back, taking neighbours in one read. */
+    /** Reads entries back, taking neighbours in one read. Those that were relocated lie after their successors. */
     List<GroupEntry> read(List<Entry> entries) {
         List<GroupEntry> contents = new ArrayList<>(entries.size());
         for (int from = 0, to; from < entries.size(); from = to) {
             long start = entries.get(from).position;
             to = from + 1;
-            while (to < entries.size() && entries.get(to).position - start < 256 << 10) {
+            while (to < entries.size()
+                    && entries.get(to).position > entries.get(to - 1).position
+                    && entries.get(to).position - start < 256 << 10) {
                 to++;
             }
             Entry last = entries.get(to - 1);
@@ -119,7 +126,11 @@ final class Segments {
     SegmentScan scan(int segment, boolean last, SegmentScan.Visitor visitor) {
         ByteBuffer bytes = content(segment);
         SegmentScan scan = new SegmentScan(file(segment), bytes, visitor);
-        scan.run(hasHeader(file(segment), bytes), last);
+        boolean hasHeader = hasHeader(file(segment), bytes);
+        if (file(segment).secret().isEmpty() || (hasHeader && bytes.getShort(4) < FORMAT)) {
+            outdated.add(segment);
+        }
+        scan.run(hasHeader, last);
         return scan;
     }
 
@@ -129,6 +140,14 @@ final class Segments {
                 name(segment) + "-at-" + damagedOffset,
                 content(segment),
                 "A file of the replication log that failed its checksum at byte " + damagedOffset + ".");
+    }
+
+    void copyAside(int segment, long groupId) {
+        var _ = disk.putAside(
+                name(segment) + "-of-" + groupId,
+                content(segment),
+                "A file of the replication log with good entries of group " + groupId
+                        + " from beyond a hole, which may be their last copy.");
     }
 
     private ByteBuffer content(int segment) {
@@ -204,9 +223,10 @@ final class Segments {
                 || bytes.getShort(4) != (short) ~bytes.getShort(6)) {
             return false;
         }
-        if (bytes.getShort(4) != file.format()) {
+        short format = bytes.getShort(4);
+        if (file.secret().isEmpty() ? format != 1 : format < 2 || format > FORMAT) {
             throw SqlState.CONFIGURATION_ERROR.error(
-                    file.name() + " has format " + bytes.getShort(4) + ", and this build reads formats 1 and 2");
+                    file.name() + " has format " + format + ", and this build reads formats 1 to " + FORMAT);
         }
         return true;
     }

@@ -165,6 +165,10 @@ public final class SharedLog {
         return isBehind() || hasNoRoom();
     }
 
+    int drawMark() {
+        return environment.random().nextInt();
+    }
+
     private boolean isBehind() {
         return unsyncedBytes > limits.cacheBytes() || segmentCount() > limits.maxSegments() + limits.retainedSegments();
     }
@@ -326,6 +330,11 @@ public final class SharedLog {
                 .exceptionallyCompose(
                         failure -> saveState.get().thenCompose(_ -> CompletableFuture.failedFuture(failure)))
                 .thenAccept(consumer));
+    }
+
+    /** Keeps a segment for the operator, for the sake of a group's entries in it. */
+    CompletableFuture<Void> copyAside(int segment, long groupId) {
+        return reader.run(() -> segments.copyAside(segment, groupId));
     }
 
     void addCachedBytes(long bytes) {

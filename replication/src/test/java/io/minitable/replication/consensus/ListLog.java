@@ -76,12 +76,17 @@ final class ListLog implements RaftLog {
     }
 
     @Override
-    public int termAt(long index) {
+    public long markTerm() {
+        return term;
+    }
+
+    @Override
+    public long termAt(long index) {
         return entries.get((int) index - 1).getTerm();
     }
 
     @Override
-    public boolean matches(long index, int expectedTerm) {
+    public boolean matches(long index, long expectedTerm) {
         return index <= lastIndex() && termAt(index) == expectedTerm;
     }
 

@@ -77,7 +77,7 @@ final class NaiveRaft {
             case Message.Ballot ballot
             when !ballot.preVote() -> {
                 enter(ballot.term());
-                int lastTerm = entries.getLast().getTerm();
+                long lastTerm = entries.getLast().getTerm();
                 boolean complete = ballot.lastTerm() > lastTerm
                         || (ballot.lastTerm() == lastTerm && ballot.lastIndex() >= entries.size());
                 votedFor = ballot.term() == term && votedFor == 0 && complete ? from : votedFor;

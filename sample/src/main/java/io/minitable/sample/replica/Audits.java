@@ -83,7 +83,9 @@ final class Audits {
 
     /** A copy has whatever was wrong with its donor behind a good checksum, and may have replaced a sound replica. */
     private void auditCopies() {
-        auditInTurn(replicas.all().stream().filter(ShardReplica::takeAuditOfCopy).toList())
+        auditInTurn(replicas.all().stream()
+                        .filter(ShardReplica::takeAuditOfCopy)
+                        .toList())
                 .thenRun(() -> loop.schedule(COPIES_INTERVAL, this::auditCopies));
     }
 

@@ -1,6 +1,5 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.tablet.state.AdvancedCopy;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -15,6 +14,7 @@ import io.minitable.replication.StateMachine;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.tablet.state.AdvancedCopy;
 import io.minitable.tablet.state.DamagedTablet;
 import io.minitable.tablet.state.StoredTablets;
 import io.minitable.tablet.state.WriteResult;

@@ -46,6 +46,7 @@ public final class Recollections {
     private static final Logger LOG = LoggerFactory.getLogger(Recollections.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration LEADERLESS_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration APPLYING_PAUSE = Duration.ofMillis(50);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** How long a destroyed replica's rows wait for the controllers' word before they go to a file. */
@@ -135,6 +136,7 @@ public final class Recollections {
         replicas.beforeRetiring(this::remember);
         replicas.releaseWith(this::release);
         replicas.rescueWith(this::rescue);
+        replicas.fileWith(this::fileForGood, this::isKeptAsLost);
         abandonments.onLoss(this::rememberLosses);
         repeat(INTERVAL, this::tellOfTheDestroyed);
         repeat(LEADERLESS_INTERVAL, this::tellOfTheLeaderless);
@@ -156,6 +158,9 @@ public final class Recollections {
 
     /** A replica that has gone another way than its replacement may have the last copy, so it stays until that is in a file. */
     private CompletableFuture<Void> rescue(Replica replica, TabletSnapshotHeader replacement) {
+        if (replica.isServing() && replica.group().isApplying()) {
+            return environment.loop().after(APPLYING_PAUSE);
+        }
         TabletRecord record = replacement.getRecord();
         long unchangedSince = replica.tablet().unchangedSince();
         boolean hasMore = Parting.of(
@@ -165,8 +170,18 @@ public final class Recollections {
                         Tablet.lineage(record, replacement.getProgress().getLast()))
                 .stream()
                 .anyMatch(parting -> parting.isFork() && parting.time().orElseThrow() < unchangedSince);
-        if (!hasMore
-                || !isWorthTelling(replica)
+        return hasMore ? fileOnce(replica) : Futures.done();
+    }
+
+    private CompletableFuture<Void> fileForGood(Replica replica) {
+        CompletableFuture<Void> filed = replicas.holds(replica) ? fileOnce(replica) : Futures.done();
+        return filed.isDone() ? filed : filed.thenCompose(_ -> fileForGood(replica));
+    }
+
+    /** Already complete if its rows need no more saving. Otherwise ask again once it is. */
+    private CompletableFuture<Void> fileOnce(Replica replica) {
+        long unchangedSince = replica.tablet().unchangedSince();
+        if (!isWorthTelling(replica)
                 || keeper.store().isCorrupt()
                 || replica.lineage().equals(copied.get(replica.id()))) {
             return Futures.done();

@@ -293,6 +293,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     }
 
     @Override
+    public long shapeIndex() {
+        return tablet.record().getShapeIndex();
+    }
+
+    @Override
     public boolean isBacklogged() {
         return retired ? !withdrawn : !keeper.canWrite();
     }

@@ -45,6 +45,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,6 +76,8 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final List<Runnable> changeListeners = new ArrayList<>();
     private Consumer<Replica> retirementListener = _ -> {};
     private Function<Replica, CompletableFuture<Void>> releaser = _ -> Futures.done();
+    private Predicate<Replica> isKeptAsLost = _ -> false;
+    private Function<Replica, CompletableFuture<Void>> filer = _ -> Futures.done();
     private BiFunction<Replica, TabletSnapshotHeader, CompletableFuture<Void>> rescuer = (_, _) -> Futures.done();
 
     public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
@@ -111,6 +115,12 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** Names who keeps what a replica has and its replacement lacks. Its future is complete at once if the replica may go. */
     void rescueWith(BiFunction<Replica, TabletSnapshotHeader, CompletableFuture<Void>> keeperOfRows) {
         rescuer = keeperOfRows;
+    }
+
+    /** Names who writes the rows of a replica of a lost history to a file, and who knows that the controllers have found it lost. */
+    void fileWith(Function<Replica, CompletableFuture<Void>> keeperOfRows, Predicate<Replica> judge) {
+        isKeptAsLost = judge;
+        filer = keeperOfRows;
     }
 
     /** Names who takes the replicas of absorbed keys off this node. Call it before any group has had a turn. */
@@ -337,6 +347,22 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     @Override
     public CompletableFuture<Void> release(long groupId) {
         return Optional.ofNullable(byId.get(groupId)).map(releaser).orElseGet(Futures::done);
+    }
+
+    @Override
+    public boolean isWrittenOff(long groupId) {
+        Replica replica = byId.get(groupId);
+        return replica == null || isKeptAsLost.test(replica);
+    }
+
+    @Override
+    public CompletableFuture<Void> keepParted(long groupId, Supplier<CompletableFuture<Void>> applyRest) {
+        Replica replica = byId.get(groupId);
+        if (replica == null) {
+            return Futures.done();
+        }
+        replica.withdraw();
+        return applyRest.get().thenCompose(_ -> filer.apply(replica));
     }
 
     @Override

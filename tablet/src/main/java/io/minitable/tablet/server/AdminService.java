@@ -173,6 +173,9 @@ public final class AdminService {
             return answer(request.getTabletId(), Futures.done());
         }
         Replica replica = replicas.serving(request.getTabletId());
+        if (replica != null && replica.group().isApplying()) {
+            throw SqlState.OVERLOADED.error("the replica of tablet " + replica.id() + " is still applying its log");
+        }
         TabletDescriptor current = request.getCurrent();
         GroupMembers members = GroupMembers.newBuilder()
                 .setIndex(current.getMembersIndex())

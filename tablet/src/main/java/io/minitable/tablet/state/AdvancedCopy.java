@@ -3,9 +3,9 @@ package io.minitable.tablet.state;
 import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.DamagedRowsResponse;
-import io.minitable.rpc.Messages;
 import io.minitable.protocol.TabletSnapshotChunk;
 import io.minitable.protocol.TabletSnapshotHeader;
+import io.minitable.rpc.Messages;
 import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.Span;
 import java.util.Arrays;
@@ -89,7 +89,8 @@ public final class AdvancedCopy {
 
         @Override
         public boolean concerns(Tablet tablet) {
-            return tablet.id() == later.getRecord().getTabletId() || tablet.range().overlaps(keys);
+            return tablet.id() == later.getRecord().getTabletId()
+                    || tablet.range().overlaps(keys);
         }
 
         /** A kept log may have a deposed leader's entries, which leave another branch or time. */
@@ -101,7 +102,9 @@ public final class AdvancedCopy {
             }
             reached = tablet.appliedIndex() == later.getProgress().getAppliedIndex()
                     && tablet.range().equals(keys)
-                    && tablet.record().getBranchesList().equals(later.getRecord().getBranchesList())
+                    && tablet.record()
+                            .getBranchesList()
+                            .equals(later.getRecord().getBranchesList())
                     && tablet.lastEntry() == later.getProgress().getLast()
                     && tablet.unchangedSince() == later.getProgress().getUnchangedSince();
             return true;

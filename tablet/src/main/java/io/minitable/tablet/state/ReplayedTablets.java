@@ -1,6 +1,5 @@
 package io.minitable.tablet.state;
 
-import io.minitable.tablet.storage.StoreReader;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -22,6 +21,7 @@ import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreException;
+import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,0 +1,18 @@
+package io.minitable.replication.consensus;
+
+/**
+ * Voters that go back in time give a term's number out again. So a leader's entries carry a <em>marked</em> term: the number, and
+ * below it random bits. Marked terms sort as their numbers do, and after the bare numbers that older logs have.
+ */
+public final class Terms {
+    private Terms() {}
+
+    public static long marked(int number, int mark) {
+        return (long) number << Integer.SIZE | Integer.toUnsignedLong(mark);
+    }
+
+    /** The number of an entry's term, marked or bare. */
+    public static int number(long term) {
+        return (int) (term >>> Integer.SIZE == 0 ? term : term >>> Integer.SIZE);
+    }
+}
