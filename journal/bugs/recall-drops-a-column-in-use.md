@@ -13,7 +13,15 @@
 **A fault of the fix,** which an independent tester (a model) found. The wait ran from the start of the leader's term, so controllers that were started 10 s before the others took a sound table
 out of service. It now runs from the first reminder, and lasts a minute while no tablet has said that it lacks the drop (`theDropIsTakenOverThoughTheControllersStartFirstAndTheTabletsLast`).
 
-**Cost.** A leader waits up to a minute for those reports, and the nodes that remind it count as down meanwhile. A table with a forgotten drop and a tablet without a leader leaves service though its drop was real.
-The recall is a new command in the controllers' log, and old ones replay as they did.
+That only moved the limit: servers that started over a minute late still left the table out of service, and `recover_table` gave the old column, all NULL, under the name. The cause was that silence
+decided for good. A kept table now holds both of its forms, with and without the column, and the replicas decide whenever they come (`LoggedColumns`). If most voters of each tablet have the drop, the table returns by itself.
+`recover_table` uses the same evidence, and is refused while one replica that lacks the drop could be outvoted.
+
+Review found that a second node's reminder, of another version, took a recovered table out again, for a dropped column or a dropped table. A recovered table now notes what was overruled.
+
+**Considered.** Waiting for ever. The nodes that remind count as down meanwhile, so one lost tablet would stop the cluster.
+
+**Cost.** A leader waits up to a minute for those reports, and the nodes that remind it count as down meanwhile. A table that returns later has its samples rebuilt, and does not return by itself if its name has been taken.
+The recall is a new command in the controllers' log, with a flag for the present rules, and old ones replay as they did.
 
 **Test.** `LateReminderTest`.

@@ -13,6 +13,7 @@ so the old generation was listed in `kept_data`. Once it was recovered, the key 
 
 **Cost.** The loss is listed though there is none if the table was not written after the copies, or if its seal never reached the tablets. Nothing that is left tells those apart.
 
-**Left.** If the controllers forgot both that a table was made and that it ended, it is kept as one whose making was forgotten, and no loss is listed.
+**The same kind,** found by review and then staged. A table whose making and end were both forgotten was kept as one whose making was forgotten, and listed no loss. A reminder now marks kept tables that
+its history had ended. If the later catalog comes first, the table is taken for ended since that one did not name it.
 
 **Test.** `RecoveredTableTest`.

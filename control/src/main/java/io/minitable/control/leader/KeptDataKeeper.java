@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.protocol.NodeRef;
 import io.minitable.control.state.ControlState;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
@@ -39,6 +40,7 @@ final class KeptDataKeeper {
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final TabletCommands commands;
+    private final Deadline nextInspection = new Deadline();
     private Set<String> logged = Set.of();
     private volatile int count;
 
@@ -66,6 +68,43 @@ final class KeptDataKeeper {
         }
         logged = present;
         count = all.size();
+        if (nextInspection.tryRenew(term.nowNanos(), TabletCommands.REPEAT_INTERVAL)) {
+            term.state().catalog().state().getKeptTablesList().stream()
+                    .filter(this::awaitsTablets)
+                    .forEach(kept -> {
+                        // Whatever fails is tried again at a later review.
+                        var _ = Futures.done().thenCompose(_ -> recoverIfDropIsKnown(kept));
+                    });
+        }
+    }
+
+    private boolean awaitsTablets(KeptTable kept) {
+        return kept.hasAfterDrops()
+                && kept.getReason().equals(ControlState.FORGOTTEN_DROP)
+                && term.state().catalog().table(kept.getTable().getName()).isEmpty()
+                && term.state().catalog().views().named(kept.getTable().getName()).isEmpty();
+    }
+
+    /** What most voters have applied is in the tablet's history. One alone may be all that is left of a lost one. */
+    private CompletableFuture<?> recoverIfDropIsKnown(KeptTable kept) {
+        TableDescriptor table = kept.getTable();
+        return inspect(table.getId()).thenCompose(found -> {
+            Collection<TabletDescriptor> tiling = tiling(table, found);
+            long logged = new LoggedColumns(tiling, found).onMostVoters();
+            return logged < kept.getDropsVersion()
+                    ? Futures.done()
+                    : commit(ControlCommand.newBuilder()
+                                    .setRestoreTable(ControlCommand.RestoreTable.newBuilder()
+                                            .setTable(RecoverTable.newBuilder().setTableId(table.getId()).setName(table.getName()))
+                                            .addAllTablets(tiling)
+                                            .setAlteredVersion(logged)
+                                            .setUnasked(true)))
+                            .thenRun(() -> LOG.info("Table {} is back in service: its tablets know of the dropped column", table.getId()));
+        });
+    }
+
+    private CompletableFuture<List<TabletCommands.Found>> inspect(long tableId) {
+        return commands.inspect(nodes, tablets, replica -> replica.getTableId() == tableId);
     }
 
     List<KeptData> list() {
@@ -105,6 +144,9 @@ final class KeptDataKeeper {
                         + (kept.filter(KeptDataKeeper::hadEnded).isPresent()
                                 ? ", so what is left may lack its last writes"
                                 : "")
+                        + (kept.filter(table -> table.hasAfterDrops() && table.getReason().equals(ControlState.FORGOTTEN_DROP)).isPresent()
+                                ? "; it returns by itself if they all show the drop, so start their servers first"
+                                : "")
                         + (holders.isEmpty() ? "; no server has reported a replica; " : "; ")
                         + advice)
                 .build();
@@ -128,12 +170,18 @@ final class KeptDataKeeper {
         if (!nodes.hasHeardEveryone()) {
             throw term.tryAgain();
         }
-        return commands.inspect(nodes, tablets, replica -> replica.getTableId() == request.getTableId())
+        return inspect(request.getTableId())
                 .thenCompose(found -> {
                     command.addAllTablets(tiling(kept.getTable(), found));
+ command.setAlteredVersion(new LoggedColumns(command.getTabletsList(), found).decide(kept, this::mayReturn));
                     return hadEnded(kept) ? listLoss(request.getTableId(), nowMicros) : Futures.done();
                 })
                 .thenCompose(_ -> restore(command));
+    }
+
+    private boolean mayReturn(NodeRef voter) {
+        return !nodes.isUp(voter.getId())
+                && term.state().nodes().node(voter.getId()).filter(record -> !record.getReplaced()).isPresent();
     }
 
     private static boolean hadEnded(KeptTable kept) {

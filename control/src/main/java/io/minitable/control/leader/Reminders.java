@@ -33,7 +33,7 @@ final class Reminders {
     /** How long after the first reminder of a forgotten drop of a column the tablets have to say that they know of it. */
     private static final Duration REPORT_PATIENCE = Duration.ofSeconds(8);
 
-    /** The same for those that have said nothing, whose servers may be starting. The nodes that remind wait meanwhile. */
+    /** The same for those that have said nothing, whose servers may be starting. It only spares the table a rebuild of its samples. */
     private static final Duration START_PATIENCE = Duration.ofMinutes(1);
 
     private final Term term;
@@ -67,7 +67,7 @@ final class Reminders {
             return Futures.done();
         }
         ControlCommand.RecallCatalog.Builder command =
-                ControlCommand.RecallCatalog.newBuilder().setCatalog(remembered);
+                ControlCommand.RecallCatalog.newBuilder().setCatalog(remembered).setFollowsKeptTables(true);
         remembered.getTablesList().stream()
                 .filter(this::hasDroppedEverywhere)
                 .forEach(table -> command.addAlteredTableIds(table.getId()));
@@ -93,7 +93,7 @@ final class Reminders {
         List<TabletReport> reports = tablets.reportsOf(remembered.getId());
         KeyRangeMap<Boolean> reported = new KeyRangeMap<>();
         reports.forEach(report -> reported.put(Messages.range(report.getTablet().getKeys()), true));
-        long known = Math.max(remembered.getAlteredVersion(), present.get().getAlteredVersion() + 1);
+        long known = Reminder.dropsVersion(remembered, present.get());
         boolean noneLacksIt = reports.stream().allMatch(report -> report.getAlteredVersion() >= known);
         boolean everywhere = noneLacksIt && reported.gaps(KeyRange.ALL).isEmpty();
         long waitedNanos =

@@ -31,6 +31,10 @@ public final class ControlState {
     /** The reason of a kept table that had ended. Catalogs store it, so it never changes. */
     public static final String FORGOTTEN_END = "the controllers forgot that it was dropped or truncated";
 
+    /** The reason of one that goes back in service by itself, if its tablets turn out to know of the drop. */
+    public static final String FORGOTTEN_DROP =
+            "the controllers forgot that a column was dropped, and its tablets may have forgotten too, so it is kept";
+
     private static final int SNAPSHOT_FORMAT = 1;
 
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */
@@ -192,7 +196,7 @@ public final class ControlState {
                         plugin(command.getPlugin()).apply(command.getPlugin().getBytes(), catalog));
             case SKIP_LOST_HISTORY -> skipLostHistory();
             case FORCE_CONTROLLERS -> forceControllers(command.getForceControllers());
-            case RECALL -> forgotten.recall(new Reminder(new Catalog(command.getRecall()), Optional.empty()));
+            case RECALL -> forgotten.recall(new Reminder(new Catalog(command.getRecall()), Optional.empty(), false));
             case RECALL_CATALOG -> forgotten.recall(Reminder.of(command.getRecallCatalog()));
             case RESTORE_TABLE -> result.setId(forgotten.restore(command.getRestoreTable()));
             case DISCARD_TABLE -> forgotten.discard(command.getDiscardTable().getTableId());

@@ -26,9 +26,11 @@ import java.util.stream.IntStream;
  * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, views, sample rates and
  * the names and defaults of tables and columns, unless they have changed since. A table whose making or end was forgotten, or whose tablets may have forgotten
  * that a column was dropped, is kept out of service with all its data, until an operator
- * recovers or discards it.
+ * recovers or discards it, or its tablets show that they know of the drop.
  */
 final class ForgottenHistory {
+    private static final String MIXED = "a column was added in the place of one that the controllers had forgotten";
+
     private final CatalogStore store;
     private final TabletDirectory directory;
     private final Forces forces;
@@ -46,15 +48,18 @@ final class ForgottenHistory {
         }
         store.skipTo(Math.max(remembered.version(), remembered.state().getNextId()) + 1);
         for (Catalog.Table table : store.catalog().tables()) {
-            if (remembered.gaveOut(table.id())
-                    && remembered.table(table.id()).isEmpty()
-                    && remembered.keptTable(table.id()).isEmpty()) {
-                takeOutOfService(table.descriptor(), ControlState.FORGOTTEN_END);
+            if (reminder.hasEnded(table.descriptor())) {
+                takeOutOfService(kept(table.descriptor(), ControlState.FORGOTTEN_END));
             }
         }
         recallNames(remembered);
         remembered.tables().forEach(table -> recall(table.descriptor(), reminder));
         remembered.state().getKeptTablesList().forEach(kept -> recall(kept.getTable(), reminder));
+        if (reminder.followsKeptTables()) {
+            store.catalog().state().getKeptTablesList().stream()
+                    .filter(kept -> reminder.hasEnded(kept.getTable()))
+                    .forEach(kept -> store.keep(kept.toBuilder().setReason(ControlState.FORGOTTEN_END).build()));
+        }
         recallViews(reminder);
         store.edit(next -> {
             next.addRecalledVersions(remembered.version());
@@ -112,28 +117,54 @@ final class ForgottenHistory {
         boolean mayDrop = reminder.mayDropColumnsOf(id);
         Optional<KeptTable> kept = store.catalog().keptTable(id);
         if (kept.isPresent()) {
-            store.keep(kept.get().toBuilder()
-                    .setTable(merged(kept.get().getTable(), remembered, mayDrop))
-                    .build());
+            store.keep(recalled(kept.get(), remembered, reminder));
         } else if (store.catalog().table(id).isPresent()) {
             forces.abandon(id, remembered.getAbandonedTabletIdsList());
             TableDescriptor present = store.catalog().table(id).orElseThrow().descriptor();
-            TableDescriptor merged = merged(present, remembered, mayDrop);
-            List<ColumnDescriptor> columns = present.getSchema().getColumnsList();
+            KeptTable doubted = recalled(
+                    KeptTable.newBuilder().setTable(present).setReason(ControlState.FORGOTTEN_DROP).build(), remembered, reminder);
             if (!mayDrop && Reminder.dropsColumn(remembered, present)) {
-                takeOutOfService(
-                        merged,
-                        "the controllers forgot that a column was dropped, and its tablets may have forgotten too, so it is kept");
-            } else if (IntStream.range(0, columns.size())
-                    .allMatch(i -> Alterations.isSameColumn(
-                            columns.get(i), merged.getSchema().getColumns(i)))) {
-                store.put(merged);
+                takeOutOfService(doubted);
+            } else if (keepsColumns(doubted.getTable(), present)) {
+                store.put(doubted.getTable());
             } else {
-                takeOutOfService(merged, "a column was added in the place of one that the controllers had forgotten");
+                takeOutOfService(doubted.toBuilder().setReason(MIXED).build());
             }
         } else if (store.catalog().isForgotten(id)) {
-            keep(remembered, "the controllers forgot that it was made");
+            // A later catalog that still had the table would have made it a kept one.
+            boolean hasEnded = reminder.followsKeptTables()
+                    && store.catalog().state().getRecalledVersionsList().stream()
+                            .anyMatch(version -> version > reminder.catalog().version());
+            store.keep(kept(remembered, hasEnded ? ControlState.FORGOTTEN_END : "the controllers forgot that it was made"));
         }
+    }
+
+    /** The table loses no column, but is also worked out without the dropped ones. Its tablets will show which is right. */
+    private KeptTable recalled(KeptTable kept, TableDescriptor theirs, Reminder reminder) {
+        TableDescriptor own = kept.getTable();
+        TableDescriptor remembered = Reminder.withKeptColumns(theirs, own);
+        boolean mayDrop = reminder.mayDropColumnsOf(own.getId());
+        KeptTable.Builder next = kept.toBuilder().setTable(merged(own, remembered, mayDrop));
+        if (!reminder.followsKeptTables() || mayDrop) {
+            return next.build();
+        }
+        TableDescriptor afterDrops = kept.hasAfterDrops() ? kept.getAfterDrops() : own;
+        if (Reminder.dropsColumn(remembered, afterDrops)) {
+            next.setDropsVersion(Reminder.dropsVersion(remembered, afterDrops));
+        }
+        if (next.getDropsVersion() != 0) {
+            next.setAfterDrops(merged(afterDrops, remembered, true));
+        }
+        if (kept.getReason().equals(ControlState.FORGOTTEN_DROP) && !keepsColumns(next.getTable(), own)) {
+            next.setReason(MIXED);
+        }
+        return next.build();
+    }
+
+    private static boolean keepsColumns(TableDescriptor merged, TableDescriptor own) {
+        List<ColumnDescriptor> columns = own.getSchema().getColumnsList();
+        return IntStream.range(0, columns.size())
+                .allMatch(i -> Alterations.isSameColumn(columns.get(i), merged.getSchema().getColumns(i)));
     }
 
     /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */
@@ -176,21 +207,40 @@ final class ForgottenHistory {
                 .build();
     }
 
-    private void takeOutOfService(TableDescriptor table, String reason) {
-        store.remove(store.catalog().table(table.getId()).orElseThrow().descriptor());
-        directory.forget(table.getId());
-        keep(table, reason);
+    private void takeOutOfService(KeptTable kept) {
+        long id = kept.getTable().getId();
+        store.remove(store.catalog().table(id).orElseThrow().descriptor());
+        directory.forget(id);
+        store.keep(kept);
     }
 
-    private void keep(TableDescriptor table, String reason) {
-        store.keep(KeptTable.newBuilder().setTable(table).setReason(reason).build());
+    private static KeptTable kept(TableDescriptor table, String reason) {
+        return KeptTable.newBuilder().setTable(table).setReason(reason).build();
+    }
+
+    /** The table as its tablets know it, with a note of what later reminders must not bring up again. */
+    private TableDescriptor recovered(KeptTable kept, ControlCommand.RestoreTable command) {
+        boolean knowsDrops = kept.hasAfterDrops() && command.getAlteredVersion() >= kept.getDropsVersion();
+        if (command.getUnasked() && !(knowsDrops && kept.getReason().equals(ControlState.FORGOTTEN_DROP))) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("only an operator can recover this table");
+        }
+        TableDescriptor.Builder table = (knowsDrops ? kept.getAfterDrops() : kept.getTable()).toBuilder();
+        List<Integer> keptColumns = Reminder.droppedColumns(kept.getAfterDrops(), table.build());
+        boolean hadEnded = kept.getReason().equals(ControlState.FORGOTTEN_END);
+        if (hadEnded || !keptColumns.isEmpty()) {
+            table.getRecoveryBuilder()
+                    .setVersion(store.nextVersion())
+                    .setHadEnded(hadEnded || table.getRecovery().getHadEnded())
+                    .addAllKeptColumns(keptColumns);
+        }
+        return table.build();
     }
 
     /** Puts a kept table back in service, on the tablets that were found. Its samples are built again. */
     long restore(ControlCommand.RestoreTable command) {
         long id = command.getTable().getTableId();
         String name = command.getTable().getName();
-        TableDescriptor kept = store.catalog().requireKeptTable(id).getTable();
+        TableDescriptor kept = recovered(store.catalog().requireKeptTable(id), command);
         if (store.catalog().table(name).isPresent()) {
             throw SqlState.DUPLICATE_TABLE.error(
                     "relation \"" + name + "\" already exists", "Recover it under another name.");

@@ -35,7 +35,7 @@ enum Release {
 
     void clearLaterFields(TableDescriptor.Builder table) {
         if (this != PRESENT) {
-            table.clearSamplesVersion();
+            table.clearSamplesVersion().clearRecovery();
         }
         if (this == FIRST) {
             table.clearAlteredVersion().getShardsBuilderList().forEach(ShardDescriptor.Builder::clearPinned);

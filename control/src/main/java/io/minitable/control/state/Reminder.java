@@ -13,18 +13,57 @@ import java.util.stream.IntStream;
  *
  * @param alteredTableIds the tables whose tablets have been through its columns; empty for the commands of older logs, which
  *     keep their old effect
+ * @param followsKeptTables false for the commands of older logs
  */
-public record Reminder(Catalog catalog, Optional<List<Long>> alteredTableIds) {
+public record Reminder(Catalog catalog, Optional<List<Long>> alteredTableIds, boolean followsKeptTables) {
     static Reminder of(ControlCommand.RecallCatalog command) {
-        return new Reminder(new Catalog(command.getCatalog()), Optional.of(command.getAlteredTableIdsList()));
+        return new Reminder(new Catalog(command.getCatalog()), Optional.of(command.getAlteredTableIdsList()), command.getFollowsKeptTables());
     }
 
     /** Whether the remembered table has dropped a column that the present one has. */
     public static boolean dropsColumn(TableDescriptor remembered, TableDescriptor present) {
-        List<ColumnDescriptor> theirs = remembered.getSchema().getColumnsList();
-        List<ColumnDescriptor> own = present.getSchema().getColumnsList();
+        return !droppedColumns(withKeptColumns(remembered, present), present).isEmpty();
+    }
+
+    /** The positions of the columns that only the first has dropped. */
+    static List<Integer> droppedColumns(TableDescriptor after, TableDescriptor before) {
+        List<ColumnDescriptor> theirs = after.getSchema().getColumnsList();
+        List<ColumnDescriptor> own = before.getSchema().getColumnsList();
         return IntStream.range(0, Math.min(theirs.size(), own.size()))
-                .anyMatch(i -> theirs.get(i).getDropped() && !own.get(i).getDropped());
+                .filter(i -> theirs.get(i).getDropped() && !own.get(i).getDropped())
+                .boxed()
+                .toList();
+    }
+
+    /** The remembered table, but for the drops that a later recovery of the present one has overruled. */
+    static TableDescriptor withKeptColumns(TableDescriptor remembered, TableDescriptor present) {
+        TableDescriptor.Builder table = remembered.toBuilder();
+        if (remembered.getRecovery().getVersion() < present.getRecovery().getVersion()) {
+            present.getRecovery().getKeptColumnsList().stream()
+                    .filter(position -> position < remembered.getSchema().getColumnsCount())
+                    .filter(position -> remembered.getSchema().getColumns(position).getDropped())
+                    .forEach(position -> table.getSchemaBuilder()
+                            .setColumns(position, present.getSchema().getColumns(position)));
+        }
+        return table.build();
+    }
+
+    /** The altered version by which a tablet shows that it has been through the remembered table's drops. */
+    public static long dropsVersion(TableDescriptor remembered, TableDescriptor present) {
+        return Math.max(remembered.getAlteredVersion(), present.getAlteredVersion() + 1);
+    }
+
+    /** Whether the table was dropped or truncated in its history, and has not been recovered since in spite of that. */
+    boolean hasEnded(TableDescriptor table) {
+        long id = table.getId();
+        boolean isOverruled = followsKeptTables
+                && table.getRecovery().getHadEnded()
+                && !catalog.accountsFor(table.getRecovery().getVersion());
+        return !isOverruled
+                && catalog.table(id).isEmpty()
+                && catalog.keptTable(id)
+                        .map(kept -> followsKeptTables && kept.getReason().equals(ControlState.FORGOTTEN_END))
+                        .orElseGet(() -> catalog.gaveOut(id));
     }
 
     /** No command brings a dropped column back, and tablets that went back too may have been using it since. */

@@ -1,5 +1,7 @@
 package io.minitable.gateway.backup;
 
+import io.minitable.protocol.KeptData;
+import io.minitable.control.ControlClient;
 import io.minitable.client.MinitableClient;
 import io.minitable.control.state.Restores;
 import io.minitable.core.KeyRange;
@@ -40,6 +42,7 @@ final class Backup {
 
     private final Job job;
     private final Cluster cluster;
+    private final ControlClient controllers;
     private final MinitableClient client;
     private final Snapshots snapshots;
     private final long firstPartBytes;
@@ -47,9 +50,13 @@ final class Backup {
     private final Map<String, Semaphore> turnsByServer = new ConcurrentHashMap<>();
     private final AtomicLong partCount = new AtomicLong();
 
-    Backup(Job job, Cluster cluster, MinitableClient client, Snapshots snapshots, long firstPartBytes) {
+    /** The tables that were out of service at the backup's timestamp. */
+    private List<KeptData> leftOut = List.of();
+
+    Backup(Job job, Cluster cluster, ControlClient controllers, MinitableClient client, Snapshots snapshots, long firstPartBytes) {
         this.job = job;
         this.cluster = cluster;
+        this.controllers = controllers;
         this.client = client;
         this.snapshots = snapshots;
         this.firstPartBytes = firstPartBytes;
@@ -67,12 +74,9 @@ final class Backup {
             throw failure;
         }
         finish(manifest);
-        cluster.catalog()
-                .state()
-                .getKeptTablesList()
-                .forEach(kept -> job.notice(
-                        "the backup lacks the forgotten table \"%s\", which minitable.kept_data lists; recover it, and back up again"
-                                .formatted(kept.getTable().getName())));
+        leftOut.forEach(kept -> job.notice(
+                "the backup lacks the forgotten table %s, which minitable.kept_data lists; recover it, and back up again"
+                        .formatted(kept.getName().isEmpty() ? kept.getTableId() : '"' + kept.getName() + '"')));
         return job.summary(manifest.getTablesCount());
     }
 
@@ -82,6 +86,9 @@ final class Backup {
             long reachedMicros = cluster.clock().lowerBoundMicros();
             Catalog catalog = newestCatalog();
             CatalogState definitions = definitionsOf(catalog);
+            leftOut = job.cancellation().await(controllers.listKeptData()).stream()
+                    .filter(kept -> kept.getTableId() != 0)
+                    .toList();
             List<Catalog.Table> tables =
                     catalog.tables().stream().filter(Backup::isWhole).toList();
             BackupManifest.Builder manifest =
@@ -140,7 +147,7 @@ final class Backup {
                         .clearAlteredVersion()
                         .clearRenamedMicros()
                         .clearColumnsRenamedMicros()
-                        .clearSamplesVersion()
+                        .clearSamplesVersion().clearRecovery()
                         .clearRestoringAs()
                         .build())
                 .toList();

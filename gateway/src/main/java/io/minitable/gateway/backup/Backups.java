@@ -69,7 +69,7 @@ public final class Backups {
                 location,
                 cancellation,
                 notices,
-                job -> new Backup(job, cluster, client, snapshots, partBytes).run());
+                job -> new Backup(job, cluster, controllers, client, snapshots, partBytes).run());
     }
 
     /**

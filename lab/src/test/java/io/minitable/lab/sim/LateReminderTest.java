@@ -1,5 +1,6 @@
 package io.minitable.lab.sim;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,8 +32,7 @@ class LateReminderTest {
 
         restore(late);
 
-        List<KeptData> kept = scene.world.await(scene.cluster.control().listKeptData());
-        assertThat(kept).singleElement().extracting(KeptData::getTableId).isEqualTo(table.id());
+        assertThat(kept()).singleElement().extracting(KeptData::getTableId).isEqualTo(table.id());
         scene.world.await(scene.cluster.control().recoverTable(table.id(), TABLE));
         assertThat(scene.table().schema().columns()).noneMatch(Column::dropped);
         scene.finish();
@@ -79,6 +79,75 @@ class LateReminderTest {
         }
 
         assertThat(scene.table().schema().columns().getLast().dropped()).isTrue();
+    }
+
+    @Test
+    void aTableWhoseServersStartVeryLateReturnsByItselfWithoutTheColumn() {
+        forgetADropWhileTheTabletsAreDown();
+
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::revive);
+        scene.runSeconds(15);
+
+        assertThat(kept()).isEmpty();
+        assertThat(scene.table().schema().columns().getLast().dropped()).isTrue();
+        assertThat(scene.cluster.lostWrites()).isEmpty();
+        scene.cluster.await("a whole cluster", () -> Simulation.isWhole(scene.cluster));
+    }
+
+    @Test
+    void anOperatorWhoRecoversItFromOneReplicaGetsItWithoutTheColumnToo() {
+        SimulatedNode first = scene.replicas(KEY).getFirst();
+        forgetADropWhileTheTabletsAreDown();
+        first.revive();
+        scene.runSeconds(15);
+        assertThat(kept()).hasSize(1);
+
+        scene.world.await(scene.cluster.control().recoverTable(table.id(), TABLE));
+
+        assertThat(scene.table().schema().columns().getLast().dropped()).isTrue();
+    }
+
+    @Test
+    void oneReplicaThatWasDownDuringTheDropDoesNotBringTheColumnBack() {
+        SimulatedNode absent = scene.replicas(KEY).getFirst();
+        absent.stop();
+        forgetADropWhileTheTabletsAreDown();
+        absent.revive();
+        scene.runSeconds(15);
+
+        assertThatThrownBy(() -> scene.world.await(scene.cluster.control().recoverTable(table.id(), TABLE)))
+                .hasMessageContaining("too few servers");
+    }
+
+    @Test
+    void aRecoveredTableIsNotTakenOutAgainForTheSameDrop() {
+        backUpAllButGateways();
+        dropValue();
+        scene.runSeconds(2);
+        gateways.getFirst().crash();
+        scene.workload.createTable("later", 1, 1);
+        restore(false);
+        scene.world.await(scene.cluster.control().recoverTable(table.id(), TABLE));
+
+        gateways.getFirst().revive();
+        scene.runSeconds(15);
+
+        assertThat(kept()).extracting(KeptData::getName).containsExactly("later");
+        assertThat(scene.table().schema().columns()).isEqualTo(table.schema().columns());
+    }
+
+    private void forgetADropWhileTheTabletsAreDown() {
+        backUp(scene.cluster.nodes(NodeRole.CONTROLLER));
+        dropValue();
+        scene.runSeconds(2);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::stop);
+        restore(false);
+        scene.runSeconds(60);
+        assertThat(kept()).hasSize(1);
+    }
+
+    private List<KeptData> kept() {
+        return scene.world.await(scene.cluster.control().listKeptData());
     }
 
     private void dropValue() {

@@ -1,5 +1,6 @@
 package io.minitable.lab.sim;
 
+import java.util.stream.Stream;
 import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +55,47 @@ class RecoveredTableTest {
         assertThat(recover(kept().getFirst().getTableId())).isEmpty();
 
         assertThat(scene.cluster.lostWrites()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soHasOneWhoseMakingWasForgottenToo(boolean endIsHeardFirst) {
+        backUp(scene.cluster.nodes(NodeRole.CONTROLLER));
+        scene.workload.createTable("later", 1, 1);
+        List<SimulatedNode> servers = Stream.of(NodeRole.TABLET, NodeRole.SAMPLE)
+                .flatMap(role -> scene.cluster.nodes(role).stream())
+                .toList();
+        backUp(servers);
+        scene.world.await(scene.cluster.control().dropTable("later"));
+        scene.runSeconds(2);
+        (endIsHeardFirst ? servers.stream().map(SimulatedNode::name) : Stream.of("g1", "g2", "operator"))
+                .forEach(scene.network::isolate);
+        restore();
+        scene.network.heal();
+        scene.runSeconds(15);
+
+        long tableId = kept().getFirst().getTableId();
+        assertThat(recover(tableId)).contains("minitable.lost_writes");
+        assertThat(scene.cluster.lostWrites()).anyMatch(loss -> loss.getTableId() == tableId);
+    }
+
+    @Test
+    void aLateReminderOfTheSameEndLeavesItInService() {
+        long tableId = scene.table().id();
+        backUp(scene.cluster.nodes().stream()
+                .filter(node -> node.role() != NodeRole.GATEWAY)
+                .toList());
+        scene.world.await(scene.cluster.control().dropTable(TABLE));
+        scene.runSeconds(2);
+        scene.cluster.node("g1").crash();
+        scene.workload.createTable("later", 1, 1);
+        restore();
+        var _ = recover(tableId);
+
+        scene.cluster.node("g1").revive();
+        scene.runSeconds(15);
+
+        assertThat(kept()).extracting(KeptData::getName).containsExactly("later");
     }
 
     private void backUp(List<SimulatedNode> nodes) {
