@@ -9,3 +9,15 @@
 **Left.** A group of one, as after a force while the others are down, has no other date and uses its own. Starting from its ceiling was considered, and lost: only the date takes a forced controller past the ids and timestamps that it has forgotten, if the other nodes have restarted too.
 
 **Test.** `RestartedControllersTest.aLeaderThatHearsNoOtherDateDoesNotSetTheClockByItsOwn`.
+
+## A controller's machine that stood still with its date
+
+**Found by** review, and shown on virtual time. The leader's machine stopped for 300 ms, too short for an election, and its date with it. Every node then took the leader's lower reading, and ages were short by that much for good.
+
+**Fix.** A heartbeat carries the time that its node's clock has certainly reached. A leader that is over 10 ms behind that leaps, so earlier watermarks are stale. Until a heartbeat comes, a read's own clock holds the watermark in doubt.
+
+**Cost.** A machine whose monotonic clock gains over 1% makes the clock leap.
+
+**Left.** If every machine stops together with its date, no node's input differs from a run without the stop, so none can answer differently. Setting the dates afterwards ends it.
+
+**Test.** `ClusterClockTest.aLeaderWhoseDateStoodStillTooLearnsItFromANodeThatKeptRunning`, and the expected failure beside it.

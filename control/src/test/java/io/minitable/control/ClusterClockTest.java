@@ -1,5 +1,6 @@
 package io.minitable.control;
 
+import io.minitable.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.VirtualCluster.Node;
@@ -118,6 +119,37 @@ class ClusterClockTest {
                 cluster.world.runFor(STEP);
             }
         }
+    }
+
+    @Test
+    void aLeaderWhoseDateStoodStillTooLearnsItFromANodeThatKeptRunning() {
+        cluster = new VirtualCluster(1, 1);
+        watch(3);
+
+        assertAgeAfterAStandstillOf(List.of(cluster.leader()));
+    }
+
+    @Test
+    @KnownBug(value = "nothing shows that all machines and their dates stood still", failsWith = "the age")
+    void aClusterWhoseDatesAllStoodStillUnderstatesNoAge() {
+        cluster = new VirtualCluster(1, 1);
+        watch(3);
+
+        assertAgeAfterAStandstillOf(List.copyOf(cluster.nodes.values()));
+    }
+
+    /** It is too short for an election. */
+    private void assertAgeAfterAStandstillOf(List<Node> nodes) {
+        Duration standstill = Duration.ofMillis(300);
+        long before = cluster.gateway.agent.clock().lowerBoundMicros();
+        long beforeNanos = cluster.world.nowNanos();
+        nodes.forEach(node -> node.process.setWallClockError(standstill.negated()));
+        suspend(nodes, standstill);
+        cluster.world.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.gateway.agent.clock().maxAgeMicros(before).orElse(Long.MAX_VALUE))
+                .as("the age")
+                .isGreaterThanOrEqualTo((cluster.world.nowNanos() - beforeNanos) / 1_000);
     }
 
     @Test

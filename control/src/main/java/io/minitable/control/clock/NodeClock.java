@@ -54,7 +54,7 @@ public final class NodeClock implements ClusterClock {
                 ? new Bounds(0, 0, 0)
                 : new Bounds(
                         ClusterClock.eraOf(known.latest()),
-                        Math.min(known.lowerAt(nowNanos), known.latest().getCeilingMicros()),
+                        lowerBound(known, nowNanos),
                         known.upperAt(nowNanos));
     }
 
@@ -79,7 +79,7 @@ public final class NodeClock implements ClusterClock {
 
     @Override
     public synchronized OptionalLong maxAgeMicros(long era, long timestamp) {
-        return era == ClusterClock.eraOf(latest()) ? maxAgeMicros(timestamp) : OptionalLong.empty();
+        return era == bounds().era() ? maxAgeMicros(timestamp) : OptionalLong.empty();
     }
 
     /** A reading that the cluster's clock has not passed, for a new leader to carry on from. */
@@ -90,10 +90,16 @@ public final class NodeClock implements ClusterClock {
                         .build());
     }
 
-    /** The reading with the highest ceiling, or one of epoch 0. It takes none of an earlier epoch. */
+    /** The reading with the highest ceiling, carried forward to the lower bound, or one of epoch 0. It takes none of an earlier epoch. */
     public ClockReading latest() {
         ClockEstimate known = estimate;
-        return known == null ? ClockReading.getDefaultInstance() : known.latest();
+        return known == null
+                ? ClockReading.getDefaultInstance()
+                : known.latest().toBuilder().setNowMicros(lowerBound(known, nanoTime.getAsLong())).build();
+    }
+
+    private static long lowerBound(ClockEstimate known, long nowNanos) {
+        return Math.min(known.lowerAt(nowNanos), known.latest().getCeilingMicros());
     }
 
     /** The distance between the bounds; NaN without a clock. */

@@ -7,7 +7,7 @@ import io.minitable.rpc.Environment;
  * it. A date that was set forward looks the same, so a caller may only grow more cautious. For one thread at a time.
  */
 public final class Suspensions {
-    private static final long TOLERANCE_MICROS = 10_000;
+    static final long TOLERANCE_MICROS = 10_000;
 
     private final Environment environment;
     private long highestOffsetMicros;

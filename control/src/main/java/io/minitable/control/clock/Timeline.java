@@ -97,6 +97,11 @@ public record Timeline(long run, long epoch, long startNanos, long startMicros, 
                 : followed.getEpoch() >= epoch || followed.getCeilingMicros() >= unbrokenSinceMicros;
     }
 
+    /** Whether a node that kept running has carried this clock further, since a controller's machine stood still. */
+    public boolean hasLostTimeOn(ClockReading followed, long nowNanos) {
+        return followed.getRun() == run && followed.getNowMicros() - nowMicros(nowNanos) > Suspensions.TOLERANCE_MICROS;
+    }
+
     public long nowMicros(long nowNanos) {
         return startMicros + (nowNanos - startNanos) / 1_000;
     }

@@ -93,11 +93,12 @@ final class Timekeeper {
     }
 
     /**
-     * Turns a node away if it has followed a clock that the controllers have forgotten, and moves past that clock. A deposed
-     * leader fails to.
+     * Turns a node away if it has followed a clock that the controllers have forgotten or fallen behind, and moves past that clock.
+     * A deposed leader fails to.
      */
     void requireRemembered(ClockReading followed) {
-        if (timeline().hasForgotten(followed, term.state().clock().getCeilingMicros())) {
+        if (timeline().hasForgotten(followed, term.state().clock().getCeilingMicros())
+                || timeline.hasLostTimeOn(followed, term.nowNanos())) {
             throw outrank(followed.getEpoch(), followed.getCeilingMicros());
         }
     }
