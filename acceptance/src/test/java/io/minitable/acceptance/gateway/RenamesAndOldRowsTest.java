@@ -86,6 +86,20 @@ class RenamesAndOldRowsTest {
     }
 
     @Test
+    void aTimestampFromBeforeATruncationIsRefusedForThatReason() throws SQLException {
+        String read = "SELECT count(*) FROM emptied_since TABLESAMPLE BERNOULLI (100)";
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE emptied_since (id integer PRIMARY KEY)");
+            String written = sql.rows("INSERT INTO emptied_since VALUES (1) RETURNING _commit_ts");
+            sql.run("TRUNCATE emptied_since");
+            TestCluster.shared().createSamples("emptied_since", "100%");
+            sql.run("SET minitable.max_staleness = '1h'; SET minitable.read_at = " + written);
+
+            assertThat(Sql.fails("72000", () -> sql.rows(read)).getMessage()).contains("truncated");
+        }
+    }
+
+    @Test
     void aWatermarkFromBeforeARenameIsRefused() throws SQLException {
         TestCluster cluster = TestCluster.shared();
         cluster.execute("CREATE TABLE filling (id integer PRIMARY KEY)");

@@ -74,7 +74,16 @@ public final class WatermarkReading {
     public OptionalLong maxAgeMicros(long timestamp) {
         return reply.getTablesList().stream().anyMatch(table -> timestamp < table.getAgedSince())
                 ? OptionalLong.empty()
-                : clock.maxAgeMicros(ClusterClock.eraOf(reply.getClock()), timestamp);
+                : ageByClock(timestamp);
+    }
+
+    /** Whether the timestamp has no age since the cluster's clock has had a break, and not only since a table's own time began later. */
+    public boolean isBeforeBreak(long timestamp) {
+        return ageByClock(timestamp).isEmpty();
+    }
+
+    private OptionalLong ageByClock(long timestamp) {
+        return clock.maxAgeMicros(ClusterClock.eraOf(reply.getClock()), timestamp);
     }
 
     private TableWatermark table(long tableId) {

@@ -11,9 +11,9 @@ import java.util.OptionalLong;
 /**
  * A watermark's age at one moment, and whether the analyst accepts it.
  *
- * @param isAgeKnown false if the cluster's clock has had a break since the watermark
+ * @param isAgeKnown false if the cluster's clock has had a break since the watermark, or a table's own time began later
  */
-record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isStale, Duration limit) {
+record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isBeforeBreak, boolean isStale, Duration limit) {
     /** Stands for an age that has no known bound: about a century. */
     private static final long UNKNOWN_AGE_MILLIS = Duration.ofDays(36_500).toMillis();
 
@@ -26,7 +26,7 @@ record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isS
         long millis = micros.isPresent() ? Math.ceilDiv(micros.getAsLong(), 1_000) : UNKNOWN_AGE_MILLIS;
         Duration limit = settings.maxStaleness();
         return new Freshness(
-                watermark, millis, micros.isPresent(), micros.isEmpty() || millis > limit.toMillis(), limit);
+                watermark, millis, micros.isPresent(), micros.isEmpty() && reading.isBeforeBreak(watermark), micros.isEmpty() || millis > limit.toMillis(), limit);
     }
 
     /** The age of an answer that is being computed, which the analyst still accepts. */
@@ -59,6 +59,12 @@ record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isS
 
     Freshness requireAccepted(ReadSettings settings) {
         if (isStale && !settings.markStale()) {
+            if (!isAgeKnown && !isBeforeBreak) {
+                throw SqlState.TOO_STALE.error(
+                        "the watermark %d is from before the table was made or truncated, or before its tablets' time began anew"
+                                .formatted(watermark),
+                        "Read at a later timestamp, in a new transaction.");
+            }
             String age = isAgeKnown ? ageMillis + " ms old" : "from before a break in the cluster's clock";
             throw SqlState.TOO_STALE.error(
                     "the sample is too stale: its watermark is %s, and minitable.max_staleness is %d ms"
@@ -70,7 +76,7 @@ record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isS
 
     /** A bound on the age in so many milliseconds. */
     Freshness olderBy(long millis) {
-        return new Freshness(watermark, ageMillis + millis, isAgeKnown, isStale, limit);
+        return new Freshness(watermark, ageMillis + millis, isAgeKnown, isBeforeBreak, isStale, limit);
     }
 
     Notice notice(Rate rate) {
