@@ -19,7 +19,11 @@ And a replica was removed only by members newer than its own, which a restored g
 
 **Cost.** A move to a server that still has an old replica of the tablet waits until that is removed. Not measured.
 
-**Left.** A server on which the lost history ended the tablet, by a merge or by a later move, keeps a tombstone that the restored group cannot pass. A move or repair to that server never ends
-(seed 32004051, and `LoneWitnessTest.aTabletCanMoveToItThoughItSawThatTabletEnd`). No fix was tried: a late message that cleared a tombstone could bring a dead tablet back. By reading, a replica whose lost history has only a new leader and no write is not found lost, and so stays.
+**Tombstones of the lost history.** A server on which that history ended the tablet, by a merge or by a later move, kept a tombstone that the restored group could not pass, so a move or repair to it never ended
+(seed 32004051). The controllers now announce each move to its target. If that has a tombstone, it asks the tablet's leader, which answers after a read barrier and only if it is not frozen. In one history
+that leader would be frozen, or have applied the removal. So if its members are older than the tombstone, the tombstone goes (`LostDepartures`). Letting the controllers clear it lost: a late message could bring a dead tablet back.
+It costs one more call a second for each move that is under way.
+
+**Left.** By reading, a replica whose lost history has only a new leader and no write is not found lost, and so stays.
 
 **Test.** `LoneWitnessTest`. Without the first fix its second move hangs; the false voter itself was seen only in the seed.

@@ -1,6 +1,5 @@
 package io.minitable.control;
 
-import io.minitable.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.VirtualCluster.Node;
@@ -8,6 +7,7 @@ import io.minitable.control.clock.NodeClock;
 import io.minitable.protocol.ClockReading;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -68,6 +68,12 @@ public interface ReplicationHost<R> {
      */
     void end(long groupId);
 
+    /** The index of the members by which this node left the group, or above all if it ended. It is 0 if it has not, or the group was dissolved. */
+    long leftAtIndex(long groupId);
+
+    /** Lets the group invite this node again, as if it had never left. Only for a departure in a history that the group has lost. */
+    void forgetDeparture(long groupId);
+
     /**
      * Takes the local replica out of a group that has been given up, and tells the other members nothing, since they would
      * remove theirs. The machine is given the rest of the log, committed or not. Then {@code salvage} runs, and once that

@@ -52,10 +52,7 @@ public final class NodeClock implements ClusterClock {
         long nowNanos = nanoTime.getAsLong();
         return known == null
                 ? new Bounds(0, 0, 0)
-                : new Bounds(
-                        ClusterClock.eraOf(known.latest()),
-                        lowerBound(known, nowNanos),
-                        known.upperAt(nowNanos));
+                : new Bounds(ClusterClock.eraOf(known.latest()), lowerBound(known, nowNanos), known.upperAt(nowNanos));
     }
 
     @Override
@@ -95,7 +92,9 @@ public final class NodeClock implements ClusterClock {
         ClockEstimate known = estimate;
         return known == null
                 ? ClockReading.getDefaultInstance()
-                : known.latest().toBuilder().setNowMicros(lowerBound(known, nanoTime.getAsLong())).build();
+                : known.latest().toBuilder()
+                        .setNowMicros(lowerBound(known, nanoTime.getAsLong()))
+                        .build();
     }
 
     private static long lowerBound(ClockEstimate known, long nowNanos) {

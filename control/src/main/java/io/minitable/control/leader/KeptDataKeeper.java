@@ -1,6 +1,5 @@
 package io.minitable.control.leader;
 
-import io.minitable.protocol.NodeRef;
 import io.minitable.control.state.ControlState;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
@@ -11,6 +10,7 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
@@ -82,7 +82,11 @@ final class KeptDataKeeper {
         return kept.hasAfterDrops()
                 && kept.getReason().equals(ControlState.FORGOTTEN_DROP)
                 && term.state().catalog().table(kept.getTable().getName()).isEmpty()
-                && term.state().catalog().views().named(kept.getTable().getName()).isEmpty();
+                && term.state()
+                        .catalog()
+                        .views()
+                        .named(kept.getTable().getName())
+                        .isEmpty();
     }
 
     /** What most voters have applied is in the tablet's history. One alone may be all that is left of a lost one. */
@@ -95,11 +99,15 @@ final class KeptDataKeeper {
                     ? Futures.done()
                     : commit(ControlCommand.newBuilder()
                                     .setRestoreTable(ControlCommand.RestoreTable.newBuilder()
-                                            .setTable(RecoverTable.newBuilder().setTableId(table.getId()).setName(table.getName()))
+                                            .setTable(RecoverTable.newBuilder()
+                                                    .setTableId(table.getId())
+                                                    .setName(table.getName()))
                                             .addAllTablets(tiling)
                                             .setAlteredVersion(logged)
                                             .setUnasked(true)))
-                            .thenRun(() -> LOG.info("Table {} is back in service: its tablets know of the dropped column", table.getId()));
+                            .thenRun(() -> LOG.info(
+                                    "Table {} is back in service: its tablets know of the dropped column",
+                                    table.getId()));
         });
     }
 
@@ -144,7 +152,9 @@ final class KeptDataKeeper {
                         + (kept.filter(KeptDataKeeper::hadEnded).isPresent()
                                 ? ", so what is left may lack its last writes"
                                 : "")
-                        + (kept.filter(table -> table.hasAfterDrops() && table.getReason().equals(ControlState.FORGOTTEN_DROP)).isPresent()
+                        + (kept.filter(table -> table.hasAfterDrops()
+                                                && table.getReason().equals(ControlState.FORGOTTEN_DROP))
+                                        .isPresent()
                                 ? "; it returns by itself if they all show the drop, so start their servers first"
                                 : "")
                         + (holders.isEmpty() ? "; no server has reported a replica; " : "; ")
@@ -173,7 +183,8 @@ final class KeptDataKeeper {
         return inspect(request.getTableId())
                 .thenCompose(found -> {
                     command.addAllTablets(tiling(kept.getTable(), found));
- command.setAlteredVersion(new LoggedColumns(command.getTabletsList(), found).decide(kept, this::mayReturn));
+                    command.setAlteredVersion(
+                            new LoggedColumns(command.getTabletsList(), found).decide(kept, this::mayReturn));
                     return hadEnded(kept) ? listLoss(request.getTableId(), nowMicros) : Futures.done();
                 })
                 .thenCompose(_ -> restore(command));
@@ -181,7 +192,11 @@ final class KeptDataKeeper {
 
     private boolean mayReturn(NodeRef voter) {
         return !nodes.isUp(voter.getId())
-                && term.state().nodes().node(voter.getId()).filter(record -> !record.getReplaced()).isPresent();
+                && term.state()
+                        .nodes()
+                        .node(voter.getId())
+                        .filter(record -> !record.getReplaced())
+                        .isPresent();
     }
 
     private static boolean hadEnded(KeptTable kept) {

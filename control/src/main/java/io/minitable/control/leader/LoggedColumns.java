@@ -23,7 +23,9 @@ final class LoggedColumns {
         this.versionsByTabletAndNode = found.stream()
                 .collect(groupingBy(
                         each -> each.tablet().getTabletId(),
-                        toMap(each -> each.node().getId(), each -> each.replica().getAlteredVersion())));
+                        toMap(
+                                each -> each.node().getId(),
+                                each -> each.replica().getAlteredVersion())));
     }
 
     long onMostVoters() {
@@ -33,12 +35,15 @@ final class LoggedColumns {
     /** A replica that lacks the drops may only have been down, so it decides nothing while those that may return could outvote it. */
     long decide(KeptTable kept, Predicate<NodeRef> mayReturn) {
         long drops = kept.getDropsVersion();
-        if (tablets.stream().flatMap(tablet -> versions(tablet).values().stream()).allMatch(version -> version >= drops)) {
+        if (tablets.stream()
+                .flatMap(tablet -> versions(tablet).values().stream())
+                .allMatch(version -> version >= drops)) {
             return drops;
         }
         if (onMostVoters() < drops && onMostVoters(voter -> mayReturn.test(voter) ? drops : 0) >= drops) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "too few servers of table " + kept.getTable().getId() + " are up to tell whether a column was dropped",
+                    "too few servers of table " + kept.getTable().getId()
+                            + " are up to tell whether a column was dropped",
                     "Start the others, with empty folders if their disks are lost.");
         }
         return onMostVoters();

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Counter;
 import io.minitable.control.placement.Move;
 import io.minitable.control.placement.Server.Liveness;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.ExpectReplicaRequest;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SetReplicasRequest;
@@ -85,8 +86,25 @@ final class TabletChanges {
         } else {
             tablets.leader(tablet)
                     .filter(_ -> status.nextCommand.tryRenew(term.nowNanos(), TabletCommands.REPEAT_INTERVAL))
-                    .ifPresent(leader -> sendReplicas(leader, tabletId, nodes.refs(move.replicas())));
+                    .ifPresent(leader -> {
+                        announce(tablet, leader, move);
+                        sendReplicas(leader, tabletId, nodes.refs(move.replicas()));
+                    });
         }
+    }
+
+    /** A target may have seen the tablet leave or end in a history that is lost, and would then take no invitation. */
+    private void announce(TabletDescriptor tablet, NodeRef leader, Move move) {
+        ExpectReplicaRequest request = ExpectReplicaRequest.newBuilder()
+                .setTabletId(tablet.getTabletId())
+                .setLeader(leader)
+                .build();
+        nodes.refs(move.replicas()).stream()
+                .filter(node ->
+                        tablets.replica(node.getId(), tablet.getTabletId()).isEmpty())
+                .forEach(node -> {
+                    var _ = commands.ask(node, TabletAdminMethods.EXPECT, request);
+                });
     }
 
     /** Its move would only delay the seal that a drop or truncation waits for. */

@@ -58,7 +58,9 @@ final class ForgottenHistory {
         if (reminder.followsKeptTables()) {
             store.catalog().state().getKeptTablesList().stream()
                     .filter(kept -> reminder.hasEnded(kept.getTable()))
-                    .forEach(kept -> store.keep(kept.toBuilder().setReason(ControlState.FORGOTTEN_END).build()));
+                    .forEach(kept -> store.keep(kept.toBuilder()
+                            .setReason(ControlState.FORGOTTEN_END)
+                            .build()));
         }
         recallViews(reminder);
         store.edit(next -> {
@@ -122,7 +124,12 @@ final class ForgottenHistory {
             forces.abandon(id, remembered.getAbandonedTabletIdsList());
             TableDescriptor present = store.catalog().table(id).orElseThrow().descriptor();
             KeptTable doubted = recalled(
-                    KeptTable.newBuilder().setTable(present).setReason(ControlState.FORGOTTEN_DROP).build(), remembered, reminder);
+                    KeptTable.newBuilder()
+                            .setTable(present)
+                            .setReason(ControlState.FORGOTTEN_DROP)
+                            .build(),
+                    remembered,
+                    reminder);
             if (!mayDrop && Reminder.dropsColumn(remembered, present)) {
                 takeOutOfService(doubted);
             } else if (keepsColumns(doubted.getTable(), present)) {
@@ -135,7 +142,8 @@ final class ForgottenHistory {
             boolean hasEnded = reminder.followsKeptTables()
                     && store.catalog().state().getRecalledVersionsList().stream()
                             .anyMatch(version -> version > reminder.catalog().version());
-            store.keep(kept(remembered, hasEnded ? ControlState.FORGOTTEN_END : "the controllers forgot that it was made"));
+            store.keep(kept(
+                    remembered, hasEnded ? ControlState.FORGOTTEN_END : "the controllers forgot that it was made"));
         }
     }
 
@@ -164,7 +172,8 @@ final class ForgottenHistory {
     private static boolean keepsColumns(TableDescriptor merged, TableDescriptor own) {
         List<ColumnDescriptor> columns = own.getSchema().getColumnsList();
         return IntStream.range(0, columns.size())
-                .allMatch(i -> Alterations.isSameColumn(columns.get(i), merged.getSchema().getColumns(i)));
+                .allMatch(i -> Alterations.isSameColumn(
+                        columns.get(i), merged.getSchema().getColumns(i)));
     }
 
     /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */

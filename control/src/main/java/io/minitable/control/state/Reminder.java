@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
  */
 public record Reminder(Catalog catalog, Optional<List<Long>> alteredTableIds, boolean followsKeptTables) {
     static Reminder of(ControlCommand.RecallCatalog command) {
-        return new Reminder(new Catalog(command.getCatalog()), Optional.of(command.getAlteredTableIdsList()), command.getFollowsKeptTables());
+        return new Reminder(
+                new Catalog(command.getCatalog()),
+                Optional.of(command.getAlteredTableIdsList()),
+                command.getFollowsKeptTables());
     }
 
     /** Whether the remembered table has dropped a column that the present one has. */
@@ -41,7 +44,8 @@ public record Reminder(Catalog catalog, Optional<List<Long>> alteredTableIds, bo
         if (remembered.getRecovery().getVersion() < present.getRecovery().getVersion()) {
             present.getRecovery().getKeptColumnsList().stream()
                     .filter(position -> position < remembered.getSchema().getColumnsCount())
-                    .filter(position -> remembered.getSchema().getColumns(position).getDropped())
+                    .filter(position ->
+                            remembered.getSchema().getColumns(position).getDropped())
                     .forEach(position -> table.getSchemaBuilder()
                             .setColumns(position, present.getSchema().getColumns(position)));
         }

@@ -1,8 +1,7 @@
 package io.minitable.gateway.backup;
 
-import io.minitable.protocol.KeptData;
-import io.minitable.control.ControlClient;
 import io.minitable.client.MinitableClient;
+import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
@@ -14,6 +13,7 @@ import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.BackupTaskResult;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.KeptData;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -53,7 +53,13 @@ final class Backup {
     /** The tables that were out of service at the backup's timestamp. */
     private List<KeptData> leftOut = List.of();
 
-    Backup(Job job, Cluster cluster, ControlClient controllers, MinitableClient client, Snapshots snapshots, long firstPartBytes) {
+    Backup(
+            Job job,
+            Cluster cluster,
+            ControlClient controllers,
+            MinitableClient client,
+            Snapshots snapshots,
+            long firstPartBytes) {
         this.job = job;
         this.cluster = cluster;
         this.controllers = controllers;
@@ -147,7 +153,8 @@ final class Backup {
                         .clearAlteredVersion()
                         .clearRenamedMicros()
                         .clearColumnsRenamedMicros()
-                        .clearSamplesVersion().clearRecovery()
+                        .clearSamplesVersion()
+                        .clearRecovery()
                         .clearRestoringAs()
                         .build())
                 .toList();

@@ -1,8 +1,8 @@
 package io.minitable.lab.sim;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Column;
 import io.minitable.protocol.KeptData;

@@ -3,7 +3,6 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.NodeRole;
-import io.minitable.testing.KnownBug;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,9 +43,6 @@ class LoneWitnessTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a node never takes a tablet that it saw absorbed in a lost history",
-            failsWith = "did not complete")
     void aTabletCanMoveToItThoughItSawThatTabletEnd() {
         scene.split(KEY);
         backUp();
@@ -64,6 +60,30 @@ class LoneWitnessTest {
         scene.cluster.await("a whole cluster", () -> Simulation.staysWhole(scene.cluster));
 
         move(KEY, follower(KEY));
+        scene.workload.startOver();
+        scene.finish();
+    }
+
+    @Test
+    void soItCanThoughItLeftThatTabletAtALaterEntry() {
+        backUp();
+        for (int entry = 0; entry < 200; entry++) {
+            scene.put(KEY);
+        }
+        SimulatedNode leaver = follower(KEY);
+        move(KEY, leaver);
+        scene.runSeconds(2);
+        scene.world.await(scene.cluster
+                .control()
+                .moveTablet(scene.tablet(KEY).getRoute().getTabletId(), witness.name(), leaver.name()));
+        scene.runSeconds(5);
+
+        restore();
+        scene.cluster.await("a whole cluster", () -> Simulation.staysWhole(scene.cluster));
+
+        move(KEY, follower(KEY));
+        scene.workload.startOver();
+        scene.finish();
     }
 
     private void backUp() {

@@ -1,6 +1,5 @@
 package io.minitable.lab.sim;
 
-import java.util.stream.Stream;
 import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.minitable.rpc.Messages;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

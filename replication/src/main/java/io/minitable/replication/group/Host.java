@@ -240,6 +240,21 @@ public final class Host<R> implements ReplicationHost<R> {
         }
     }
 
+    @Override
+    public long leftAtIndex(long groupId) {
+        return remnants.contains(groupId) && !log(groupId).committedMembers().equals(DISSOLVED)
+                ? log(groupId).committedMembers().getIndex()
+                : 0;
+    }
+
+    @Override
+    public void forgetDeparture(long groupId) {
+        if (leftAtIndex(groupId) != 0) {
+            LOGGER.warn("this node left group {} in a history that is lost, and may join it again", groupId);
+            bury(log(groupId), GroupMembers.getDefaultInstance());
+        }
+    }
+
     private boolean hasEnded(long groupId) {
         return remnants.contains(groupId) && log(groupId).committedMembers().equals(ENDED);
     }

@@ -9,6 +9,7 @@ import io.minitable.protocol.DamagedRowsRequest;
 import io.minitable.protocol.DamagedRowsResponse;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.ExpectReplicaRequest;
 import io.minitable.protocol.FreezeTabletRequest;
 import io.minitable.protocol.FreezeTabletResponse;
 import io.minitable.protocol.FrozenState;
@@ -57,6 +58,12 @@ public final class TabletAdminMethods {
             Method.live("tablet_admin.delete_replica", DeleteReplicaRequest.parser(), TabletAdminResponse.parser());
     public static final Method<InspectReplicaRequest, InspectReplicaResponse> INSPECT =
             Method.live("tablet_admin.inspect", InspectReplicaRequest.parser(), InspectReplicaResponse.parser());
+    public static final Method<ExpectReplicaRequest, Empty> EXPECT =
+            Method.live("tablet_admin.expect", ExpectReplicaRequest.parser(), Empty.parser());
+    /** Only a leader answers, once it has confirmed that it leads, and only if the tablet is not frozen. */
+    public static final Method<InspectReplicaRequest, TabletAdminResponse> CONFIRM =
+            Method.live("tablet_admin.confirm", InspectReplicaRequest.parser(), TabletAdminResponse.parser());
+
     public static final Method<Empty, SettingAsideResponse> SETTING_ASIDE =
             Method.live("tablet_admin.setting_aside", Empty.parser(), SettingAsideResponse.parser());
     public static final Method<AbandonReplicaRequest, TabletAdminResponse> ABANDON =

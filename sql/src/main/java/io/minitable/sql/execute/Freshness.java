@@ -13,7 +13,8 @@ import java.util.OptionalLong;
  *
  * @param isAgeKnown false if the cluster's clock has had a break since the watermark, or a table's own time began later
  */
-record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isBeforeBreak, boolean isStale, Duration limit) {
+record Freshness(
+        long watermark, long ageMillis, boolean isAgeKnown, boolean isBeforeBreak, boolean isStale, Duration limit) {
     /** Stands for an age that has no known bound: about a century. */
     private static final long UNKNOWN_AGE_MILLIS = Duration.ofDays(36_500).toMillis();
 
@@ -26,7 +27,12 @@ record Freshness(long watermark, long ageMillis, boolean isAgeKnown, boolean isB
         long millis = micros.isPresent() ? Math.ceilDiv(micros.getAsLong(), 1_000) : UNKNOWN_AGE_MILLIS;
         Duration limit = settings.maxStaleness();
         return new Freshness(
-                watermark, millis, micros.isPresent(), micros.isEmpty() && reading.isBeforeBreak(watermark), micros.isEmpty() || millis > limit.toMillis(), limit);
+                watermark,
+                millis,
+                micros.isPresent(),
+                micros.isEmpty() && reading.isBeforeBreak(watermark),
+                micros.isEmpty() || millis > limit.toMillis(),
+                limit);
     }
 
     /** The age of an answer that is being computed, which the analyst still accepts. */

@@ -79,6 +79,8 @@ public final class AdminService {
         rpc.serve(TabletAdminMethods.ABSORB, this::absorb);
         rpc.serve(TabletAdminMethods.SET_REPLICAS, this::setReplicas);
         rpc.serve(TabletAdminMethods.TRANSFER_LEADER, this::transferLeader);
+        rpc.serve(TabletAdminMethods.EXPECT, new LostDepartures(environment, host)::expect);
+        rpc.serve(TabletAdminMethods.CONFIRM, this::confirm);
         rpc.serve(TabletAdminMethods.SEAL, this::seal);
         rpc.serve(TabletAdminMethods.DELETE_REPLICA, this::deleteReplica);
         rpc.serve(TabletAdminMethods.INSPECT, this::inspect);
@@ -155,6 +157,15 @@ public final class AdminService {
         return answer(request.getTabletId(), Futures.done());
     }
 
+    private CompletableFuture<TabletAdminResponse> confirm(InspectReplicaRequest request) {
+        Replica leader = leader(request.getTabletId());
+        return answer(leader.id(), leader.group().readBarrier().thenRun(() -> {
+            if (leader.isFrozen()) {
+                throw leader.notLeader();
+            }
+        }));
+    }
+
     private CompletableFuture<TabletAdminResponse> transferLeader(TransferLeaderRequest request) {
         leader(request.getTabletId()).group().transferLeadership(request.getTo());
         return answer(request.getTabletId(), Futures.done());
@@ -213,6 +224,7 @@ public final class AdminService {
                     .setLastTimestamp(replica.last())
                     .setLineage(replica.lineage())
                     .setUnchangedSince(replica.tablet().unchangedSince())
+                    .setAlteredVersion(replica.tablet().record().getColumns().getAlteredVersion())
                     .setWritten(replica.tablet().record().getWritten());
         }
         return (request.getDurable() ? keeper.flush() : Futures.done()).thenApply(_ -> response.build());
