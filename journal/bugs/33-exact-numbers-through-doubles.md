@@ -14,14 +14,21 @@ A sample, which first tries doubles, runs again if the terms of a difference can
 
 **Cost.** Not measured. A variance of a numeric of over 14 digits takes three or six more sums, and runs in DuckDB on samples.
 
-**Mended later.** Large quotients of both signs that cancelled inside one sum left wrong digits: when rounded on a sample or with `DISTINCT`, and when shown or cast to a float anywhere. The sum of the terms' sizes now
-runs beside it. If that is over 10⁷ and 1,000 times the result, the query runs again with exact digits everywhere, and a `DISTINCT` sum fails with `22003`. That costs one more sum of doubles on the source and on whole samples, which was not timed.
-`SameAsPostgresTest.quotientsThatCancelInsideASumAreExact` shows it.
+**Mended later.** Large quotients of both signs that cancelled inside one sum left wrong digits. A first mend ran the query again, with exact digits for all its results. A tester (a model) found
+that this did nothing under `UNION`, `DISTINCT` or `unnest`, failed beside `sum(exp(x))`, and made `sum(delta * ln(bytes))` 100 times slower. A looser limit for shown sums then let them be wrong
+from about the tenth digit. Review found the same in differences of aggregates (`max(q) - min(q)` gave 512 for 499.5), in variances, and in `ln` near 1.
 
-A tester found that this made `sum(delta * ln(bytes))` 100 times slower, since many terms of both signs often cancel that far. The limit of 1,000 now holds only where the double is rounded or
-compared, on a sample or with `DISTINCT`. Elsewhere it is 10⁶, so a sum that is shown with the notice can be wrong from about its tenth digit
-(`NarrowRefusalsTest.aShownSumThatLosesFewDigitsIsNotWorkedOutAgain`).
+The cause was that only results were mended, and not the doubles, which keys, arrays and set operations go on to use. `CheckCancelling` now tests each double where it is computed, against the size of
+its terms (`TermSizes`). One that has lost up to six digits is cut to those that are left. One that has lost more is worked out from its recipe: in place if that is made of one row, in a second
+run if it needs exact sums, and in a third if those are of logarithms or powers. So a column of `exp` is left alone unless it has cancelled itself. Without a recipe it is cut, or from 10¹⁴ on fails with `22003`.
 
-**Left.** Arrays of quotients are compared as doubles, now with the notice.
+Working out every sum that loses three digits lost again: a million terms of random sign do that. So did working out every zero, since one balanced group would slow a whole query.
+So did six digits for the logarithms of one row: `max(abs(ln(a) - ln(a + 0.5)))` over 200,000 rows took 25 s, so there it is ten.
 
-**Tests.** In `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.
+That costs one more sum of doubles for each such sum or variance, on the source and on whole samples. A top list by such a sum is no longer cut on the shards, since the group that is cut might be the one that
+cancelled. Neither was timed. Estimates are untouched.
+
+**Left.** Arrays of quotients are compared as doubles, with the notice. A value that was cut loses its size in a `UNION`, a group's key, an array or a subquery, so arithmetic on it afterwards shows 15 digits, of which nine
+or more are right. A sum with `random()` in its terms is not tested.
+
+**Tests.** `CancellingSumsTest`, and in `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.

@@ -35,6 +35,8 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
     /** The digits of an addend's fraction are summed in two runs of this length, which leaves room for 10¹² rows. */
     private static final int RUN_DIGITS = 26;
 
+    private static final String WHOLE_PART = "0;trunc;" + SqlType.MAX_DIGITS + ";fit";
+
     Optional<Scalar> find() {
         if (original.type().isFixedNumeric()) {
             return overMixedScales();
@@ -57,7 +59,7 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
             when Aggregates.SPREADS.contains(name) ->
                 source.recipe(value())
                         .map(recipe ->
-                                spread(exactSum(recipe), exactSum(Recipe.sequence(recipe, recipe, Recipe.word("*")))));
+                                spread(exactSum(recipe), wideSum(Recipe.sequence(recipe, recipe, Recipe.word("*")))));
             default -> Optional.empty();
         };
     }
@@ -65,12 +67,22 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
     private Scalar exactSum(Scalar addend) {
         String fraction = "1;%;" + RUN_DIGITS;
         Scalar total = Recipe.sequence(
-                sumOfDigits(addend, "0;trunc", 0),
+                sumOfDigits(addend, WHOLE_PART, 0),
                 sumOfDigits(addend, fraction + ";trunc", RUN_DIGITS),
                 sumOfDigits(addend, "1E" + RUN_DIGITS + ";*;" + fraction + ";within", RUN_DIGITS),
                 Recipe.word("1E-" + RUN_DIGITS + ";*;+;+"));
         Scalar scale = like("max", PlanFunction.RECIPE_SCALE.call(SqlType.INTEGER, addend), SqlType.INTEGER);
         return Recipe.sequence(total, Recipe.of(scale), Recipe.word("round"));
+    }
+
+    /** For addends that may have more whole digits than the engine's sums hold. */
+    private Scalar wideSum(Scalar addend) {
+        String unit = "1E" + RUN_DIGITS;
+        return Recipe.sequence(
+                sumOfDigits(addend, "1E-" + RUN_DIGITS + ";*;" + WHOLE_PART, 0),
+                Recipe.word(unit + ";*"),
+                exactSum(Recipe.sequence(addend, Recipe.word(unit + ";%"))),
+                Recipe.word("+"));
     }
 
     private Scalar sumOfDigits(Scalar addend, String cut, int scale) {

@@ -104,8 +104,9 @@ final class CompareExactly {
         boolean isCertain =
                 !estimated || (!readsEstimates && operator.scalars().stream().noneMatch(CompareExactly::hasSubquery));
         Effort spent = isCertain ? effort : Effort.PLAIN;
-        var decisions = new Decisions(source.with(spent, variables), source, readsEstimates, spent, onDoubles);
-        var keys = new Keys(source, variables, readsEstimates, onDoubles);
+        RecipeSource shown = source.with(spent.ofResults(), variables);
+        var decisions = new Decisions(source.with(spent, variables), shown, readsEstimates, spent, onDoubles);
+        var keys = new Keys(shown, variables, readsEstimates, onDoubles);
         Relation decided = operator.map(
                 input -> input,
                 scalar -> Trees.replace(scalar, part -> keys.apply(decisions.apply(withSmallValues(part)))));

@@ -25,7 +25,7 @@ import java.util.Optional;
  * a / b &gt; 0.5  →  CASE WHEN a / b is nearly 0.5 THEN key("a;b;/") &gt; key("0.5") ELSE a / b &gt; 0.5 END
  * </pre>
  *
- * @param plain the same rows, with only the recipes that are cheap
+ * @param plain the same rows, with only the recipes that results get
  * @param textOnly leaves the other decisions to the doubles
  * @param effort that of the source. Unless it is plain, as for estimates, a value near a boundary is an error if it has no recipe
  * @param onDoubles is told of each comparison whose operands have no recipes
@@ -111,10 +111,7 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
 
     /** Where terms have cancelled, the double has few right digits left, or none. */
     private Scalar asFloat(Cast cast) {
-        RecipeSource rows = effort == Effort.EVERYWHERE
-                        || (cast.value() instanceof Call call && call.name().matches("[-+]"))
-                ? source
-                : plain;
+        RecipeSource rows = cast.value() instanceof Call call && call.name().matches("[-+]") ? source : plain;
         var bounds = new ErrorBounds(rows);
         Optional<Scalar> recipe = rows.recipe(cast.value());
         if (recipe.isEmpty()) {

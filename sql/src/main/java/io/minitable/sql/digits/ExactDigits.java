@@ -20,7 +20,7 @@ import java.util.Optional;
  * @param comparesDoubles whether such a numeric is compared, grouped or sorted
  */
 public record ExactDigits(Relation relation, List<String> floatingColumns, boolean comparesDoubles) {
-    /** With less than {@link Effort#AGGREGATES}, the query fails where those would be needed: see {@link PlanFunction#isTooClose}. */
+    /** The query fails where it would need more effort: see {@link PlanFunction#isTooClose}. */
     public static ExactDigits of(Relation bound, Variables variables, boolean estimated, Effort effort) {
         LostScales.check(bound, variables);
         var comparisons = new CompareExactly(variables, estimated, effort);
@@ -41,8 +41,10 @@ public record ExactDigits(Relation relation, List<String> floatingColumns, boole
             }
             columns.add(found.map(exact -> variables.bind(name, exact.recipe())).orElse(column));
         }
+        Relation withRecipes = columns.equals(top.bindings()) ? query : new Project(rows, columns);
         return new ExactDigits(
-                OuterDigits.unmarked(columns.equals(top.bindings()) ? query : new Project(rows, columns)),
+                OuterDigits.unmarked(
+                        estimated ? withRecipes : CheckCancelling.apply(withRecipes, bound, variables, effort)),
                 floating,
                 comparisons.comparesDoubles());
     }

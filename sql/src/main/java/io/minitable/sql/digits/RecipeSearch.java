@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
@@ -86,6 +87,7 @@ final class RecipeSearch {
             when union.operator() == SetOperator.UNION ->
                 union.all() ? united(union, column) : column(asGroups(union), column);
             case SetOperation some -> ofLeftRows(some, column);
+            case Relation.Unnest unnest when !unnest.input().columns().contains(column) -> unnested(unnest, column);
             case Values values -> listed(values, column);
             case Relation.Filter _, Relation.Sort _, Relation.Limit _, Relation.Unnest _, Windowing _ ->
                 column(relation.inputs().getFirst(), column)
@@ -124,7 +126,7 @@ final class RecipeSearch {
         var source = new RecipeSource(() -> this, windowing.input());
         List<Binding> windows = new ArrayList<>(windowing.windows());
         Window window = (Window) definition(windows, column).orElseThrow();
-        Function<Aggregate, Scalar> beside = other -> add(windows, over(window, other));
+        Function<Aggregate, Scalar> beside = other -> add(windows, Aggregates.inPlaceOf(window, other));
         return Optional.of(window.function())
                 .filter(_ -> !Scalars.isVolatile(window))
                 .flatMap(function -> NEIGHBOURS.contains(function.name())
@@ -176,6 +178,27 @@ final class RecipeSearch {
         return Optional.of(new Found(new Values(Trees.append(values.columns(), recipe), rows), recipe));
     }
 
+    /** The elements of an array that is written out have their recipes in a second array beside it. */
+    private Optional<Found> unnested(Relation.Unnest unnest, Variable column) {
+        var source = new RecipeSource(() -> this, unnest.input());
+        return definition(unnest.arrays(), column)
+                .filter(set -> column.type().isFloatingNumeric() && isCall(set, "unnest") && Trees.isMovable(set))
+                .map(set -> set.children().getFirst())
+                .filter(array -> isCall(array, "array"))
+                .flatMap(array -> source.operands(array.children()))
+                .map(recipes -> {
+                    Scalar array = new Scalar.Call("array", recipes, SqlType.TEXT.array());
+                    Binding beside = variables.bind("recipe", new Scalar.Call("unnest", List.of(array), SqlType.TEXT));
+                    return new Found(
+                            new Relation.Unnest(source.rows(), Trees.append(unnest.arrays(), beside)),
+                            beside.variable());
+                });
+    }
+
+    private static boolean isCall(Scalar value, String name) {
+        return value instanceof Scalar.Call call && call.name().equals(name);
+    }
+
     /** A {@code UNION} as the groups of a {@code UNION ALL}. */
     static Aggregation asGroups(SetOperation union) {
         return new Aggregation(
@@ -183,10 +206,6 @@ final class RecipeSearch {
                 Binding.passThrough(union.columns()),
                 List.of(),
                 List.of());
-    }
-
-    private static Window over(Window window, Aggregate function) {
-        return new Window(function, window.partition(), window.order(), window.frame());
     }
 
     /** The recipe is made below the join, so that it is NULL in the rows that an outer join adds. */

@@ -39,6 +39,11 @@ final class RecipeSource {
         return requireNonNull(rows.get());
     }
 
+    /** Takes the same rows with more columns. */
+    void widen(Relation wider) {
+        rows.set(wider);
+    }
+
     /** There is none if the engine's value has the right digits already, or if it can only be a float. */
     Optional<Scalar> recipe(Scalar value) {
         return searches.get().of(rows(), value).map(found -> {

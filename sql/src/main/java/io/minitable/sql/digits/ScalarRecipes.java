@@ -36,8 +36,8 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, Effort effort
             when type.isFloatingNumeric() || Math.max(number.scale(), 0) != type.scale() ->
                 Optional.of(Recipe.word(number));
             case Cast cast -> cast(cast);
-            case Scalar.Raw test
-            when Numbers.isTestOfCancelling(test) -> of(test.arguments().getFirst());
+            case Call test
+            when Numbers.isTestOfCancelling(test) -> Cancellation.at(test).flatMap(checked -> of(checked.value()));
             case Call outer when OuterDigits.recipeOf(outer).isPresent() -> OuterDigits.recipeOf(outer);
             case Call call when Variant.isMarker(call) -> of(call.arguments().getFirst());
             case Call call
@@ -98,7 +98,7 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere, Effort effort
                         ? Optional.empty()
                         : operator(call, call.name());
             case "ln", "log", "exp", "power" ->
-                effort != Effort.PLAIN ? operator(withBase(call), call.name()) : Optional.empty();
+                effort.coversFunctions() ? operator(withBase(call), call.name()) : Optional.empty();
             case "coalesce" -> operands(call, arguments).map(recipes -> choice("coalesce", recipes));
             case "case" -> branches(call, arguments);
             case "nullif" ->

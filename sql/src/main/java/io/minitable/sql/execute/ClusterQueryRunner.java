@@ -95,18 +95,24 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
+        return open(bound, context, 0);
+    }
+
+    private QueryResult open(BoundQuery bound, QueryContext context, int run) {
         try {
-            return open(prepare(bound, context, false), context);
+            return open(prepare(bound, context, run), context);
         } catch (MinitableException failure) {
             if (failure.is(SqlState.SERIALIZATION_FAILURE) && context.snapshot() == null) {
                 // The servers that held its snapshot have restarted.
-                return open(prepare(bound, context, false), context);
+                return open(prepare(bound, context, run), context);
             }
-            if (!Numbers.isOverflow(failure) && !PlanFunction.isTooClose(failure)) {
+            boolean mayBeMended = (run == 0 && Numbers.isOverflow(failure))
+                    || (run < PreparedQuery.RERUNS.size() && PlanFunction.isTooClose(failure));
+            if (!mayBeMended) {
                 throw failure;
             }
-            // Perhaps a sum was infinite because one of its values is, or can be rounded once it is worked out exactly.
-            return open(prepare(bound, context, true), context);
+            // Perhaps a sum was infinite because one of its values is, or has its digits once it is worked out exactly.
+            return open(bound, context, run + 1);
         }
     }
 
@@ -191,15 +197,15 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
-    private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean isCareful) {
+    private PreparedQuery prepare(BoundQuery bound, QueryContext context, int run) {
         Dimensions dimensions = dimensions(context);
         Catalog known = cluster.catalog();
-        PreparedQuery query = PreparedQuery.of(bound, context.settings(), known, dimensions, isCareful);
+        PreparedQuery query = PreparedQuery.of(bound, context.settings(), known, dimensions, run);
         Catalog latest =
                 query.origins().hasSmallTable() ? context.cancellation().await(cluster.refreshCatalog()) : known;
         return latest.version() == known.version()
                 ? query
-                : PreparedQuery.of(bound, context.settings(), latest, dimensions, isCareful);
+                : PreparedQuery.of(bound, context.settings(), latest, dimensions, run);
     }
 
     private Dimensions dimensions(QueryContext context) {
@@ -324,7 +330,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
-        PreparedQuery query = prepare(bound, context, false);
+        PreparedQuery query = prepare(bound, context, 0);
         Map<Table.Stored, Rate> rates = query.origins().rates();
         if (rates.isEmpty()) {
             return Explanation.of(query, List.of(), List.of(), new JoinedPlan(query.plan(0L)), cluster.catalog());

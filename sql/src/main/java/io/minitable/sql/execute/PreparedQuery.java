@@ -51,10 +51,13 @@ record PreparedQuery(
         Origins origins,
         List<Variable> columns,
         Function<Findings, PreparedQuery> withFindings) {
-    /** A careful query does dear work on each row, to tell an overflow from an infinity, and to round sums of quotients. */
+    /** The efforts of the runs that follow one whose doubles proved too coarse, or whose sum was not finite. */
+    static final List<Effort> RERUNS = List.of(Effort.SHOWN_TOTALS, Effort.EVERYWHERE);
+
+    /** Each run after the first, whose number is 0, does dearer work on each row. */
     static PreparedQuery of(
-            BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, boolean isCareful) {
-        return of(query, settings, catalog, dimensions, isCareful, Findings.NONE);
+            BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, int run) {
+        return of(query, settings, catalog, dimensions, run, Findings.NONE);
     }
 
     private static PreparedQuery of(
@@ -62,7 +65,7 @@ record PreparedQuery(
             ReadSettings settings,
             Catalog catalog,
             Dimensions dimensions,
-            boolean isCareful,
+            int run,
             Findings findings) {
         Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
         Relation relation = PushFiltersDown.apply(BoundExpressions.apply(
@@ -75,22 +78,17 @@ record PreparedQuery(
                 origins -> Estimates.of(relation, query.variables(), rate, origins::isScaled, findings));
         Estimates estimates = choice.estimates();
         boolean isEstimated = !estimates.steps().isEmpty();
-        Effort effort = isCareful
-                ? Effort.EVERYWHERE
+        Effort effort = run > 0
+                ? RERUNS.get(run - 1)
                 : choice.origins().rates().isEmpty() ? Effort.AGGREGATES : Effort.FUNCTIONS;
-        Relation checked = new CheckFloatSums(
-                        query.variables(),
-                        isCareful,
-                        sum -> !isEstimated && (!isCareful || sum.distinct()),
-                        effort == Effort.FUNCTIONS && CheckFloatSums.leavesDoubles(estimates.relation()))
-                .apply(estimates.relation());
+        Relation checked = new CheckFloatSums(query.variables(), run > 0).apply(estimates.relation());
         return new PreparedQuery(
                 estimates,
                 ExactDigits.of(checked, query.variables(), isEstimated, effort),
                 query.variables(),
                 choice.origins(),
                 query.relation().columns(),
-                answers -> of(query, settings, catalog, dimensions, isCareful, answers));
+                answers -> of(query, settings, catalog, dimensions, run, answers));
     }
 
     /** No digit of an estimate is certain, so there the notice would be noise. */

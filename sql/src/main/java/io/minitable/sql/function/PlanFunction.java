@@ -57,6 +57,24 @@ public enum PlanFunction {
     /** The first argument, or an error if, times the second and plus the third, it is nearly whole. The fourth adds to its error. */
     OFF_BOUNDARY("CASE WHEN abs({0} * {1} + {2} - round({0} * {1} + {2})) < (1e-13 * abs({0}) + {3}) * {1} THEN "
             + tooClose() + " ELSE {0} END"),
+    /**
+     * Whether a double is too far below the size of its terms. From the size that is the third argument on, that is the fourth
+     * times below. Under it, it is the fifth times, unless the double is zero but for its error.
+     */
+    HAS_CANCELLED("CASE WHEN {1} >= {2} THEN {1} / {3} > abs({0}) ELSE {1} / {4} > abs({0}) AND abs({0}) > {1} * 4e-16 END"),
+    /** Fails in the rows that reach it, as {@link #TOO_CLOSE} does. */
+    CANCELLED("CASE WHEN {0} >= 0 THEN "
+            + Template.error(
+                    "22003",
+                    PlanFunction.FLOATING + " has lost its digits, since large terms cancel: round the terms first")
+            + " ELSE {0} END"),
+    /** A double, without the digits that lie past the 15th of the size of its terms. */
+    RIGHT_DIGITS("CASE WHEN {1} > 10 * abs({0}) THEN round({0}, CAST(15 - ceil(log10(least({1}, 1e300))) AS INTEGER))"
+            + " ELSE {0} END"),
+    /** What stands for the size of its terms afterwards, since cutting adds to the error. */
+    SIZE_ONCE_CUT("CASE WHEN {1} > 10 * abs({0}) THEN {1} * 10 ELSE {1} END"),
+    /** The size of a variance's terms, from the variance and the largest size of its values. */
+    VARIANCE_SIZE("{1} * (sqrt({0}) + {1} * 1e-15)"),
     /** The power of two to a multiple of one part in the second argument that lies just beyond a double. */
     OUTER_EDGE("CASE WHEN {0} = 0 THEN 0 ELSE sign({0}) * pow(2, ceil({1} * log2(abs({0}))) / {1}) END"),
     /** A bigint that stands for the arguments' texts: half of their MD5. The engine's own hash has regular collisions. */

@@ -71,4 +71,16 @@ public final class Aggregates {
         columns.addAll(results);
         return new Project(new Aggregation(input, keys, groupingSets, bindings()), columns);
     }
+
+    /** The function of an aggregate or of a window. */
+    public static Aggregate functionOf(Scalar fold) {
+        return fold instanceof Scalar.Window window ? window.function() : (Aggregate) fold;
+    }
+
+    /** Another function of the same group or window. */
+    public static Scalar inPlaceOf(Scalar fold, Aggregate function) {
+        return fold instanceof Scalar.Window window
+                ? new Scalar.Window(function, window.partition(), window.order(), window.frame())
+                : function;
+    }
 }

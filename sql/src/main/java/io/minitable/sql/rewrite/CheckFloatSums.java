@@ -25,32 +25,13 @@ import java.util.stream.Stream;
 /**
  * Fails a sum or an average of doubles that overflows, where the engine would give infinity. Telling that from an
  * infinity or a NaN among the values takes a test on every row. So a query first runs without the test, and fails on any
- * total that is not finite, and only then is it run again with it. A sum of quotients, which are doubles too, fails in the same way if large terms have cancelled.
+ * total that is not finite, and only then is it run again with it.
  *
  * <pre>
  * Aggregation[s = sum(x)](rows)  →  Project[s = finite(t)](Aggregation[t = sum(x)](rows))
  * </pre>
- *
- * @param isLeftToDoubles whether a sum of quotients should be exact, and is not worked out exactly in this run
- * @param roundsDoubles whether this run rounds or compares the double of such a sum
  */
-public record CheckFloatSums(
-        Variables variables, boolean testsEachRow, Predicate<Aggregate> isLeftToDoubles, boolean roundsDoubles) {
-    /** Roundings and comparisons allow for three lost digits. */
-    private static final double MOST_CANCELLED_IF_ROUNDED = 1e3;
-
-    /** What is shown comes with a notice. Many terms of both signs often lose three digits, and exact ones take a hundred times as long. */
-    private static final double MOST_CANCELLED_IF_SHOWN = 1e6;
-
-    /** Whether anything that is not approximate is made of a floating numeric. */
-    public static boolean leavesDoubles(Relation query) {
-        return Trees.containsScalar(
-                query,
-                part -> !part.type().isFloatingNumeric()
-                        && part.children().stream()
-                                .anyMatch(child -> child.type().isFloatingNumeric()));
-    }
-
+public record CheckFloatSums(Variables variables, boolean testsEachRow) {
     public Relation apply(Relation query) {
         return Trees.rewrite(query, operator -> switch (operator) {
             case Aggregation groups ->
@@ -97,25 +78,13 @@ public record CheckFloatSums(
         List<Binding> computed = new ArrayList<>();
         Map<Variable, Scalar> checks = new HashMap<>();
         for (Binding fold : folds) {
-            Aggregate function = functionOf(fold.value());
-            boolean mayCancel = isSumOfQuotients(function) && isLeftToDoubles.test(function);
-            if (!mayCancel && !isFloatSum(function)) {
+            if (!isFloatSum(Aggregates.functionOf(fold.value()))) {
                 computed.add(fold);
                 continue;
             }
             computed.add(variables.bind("total", fold.value()));
             Variable total = computed.getLast().variable();
-            if (mayCancel) {
-                computed.add(variables.bind("size", sizeOf(fold.value())));
-                checks.put(
-                        fold.variable(),
-                        Numbers.unlessCancelled(
-                                total,
-                                computed.getLast().variable(),
-                                roundsDoubles || function.distinct()
-                                        ? MOST_CANCELLED_IF_ROUNDED
-                                        : MOST_CANCELLED_IF_SHOWN));
-            } else if (testsEachRow) {
+            if (testsEachRow) {
                 computed.add(variables.bind("infinities", infinitiesAmong(fold.value())));
                 checks.put(
                         fold.variable(),
@@ -133,10 +102,6 @@ public record CheckFloatSums(
                                 .toList());
     }
 
-    private static Aggregate functionOf(Scalar fold) {
-        return fold instanceof Window window ? window.function() : (Aggregate) fold;
-    }
-
     /** The sums of powers behind an interval are not checked: their overflow only opens a side. */
     private static boolean isFloatSum(Aggregate aggregate) {
         return (aggregate.name().equals("sum") || aggregate.name().equals("avg"))
@@ -145,35 +110,16 @@ public record CheckFloatSums(
                 && !isPower(aggregate.arguments().getFirst());
     }
 
-    private static boolean isSumOfQuotients(Aggregate aggregate) {
-        return (aggregate.name().equals("sum") || aggregate.name().equals("avg"))
-                && aggregate.arguments().getFirst().type().isFloatingNumeric()
-                && !Scalars.isVolatile(aggregate);
-    }
-
-    /** The same sum or average, if none of its terms cancelled. */
-    private static Scalar sizeOf(Scalar fold) {
-        Aggregate sum = functionOf(fold);
-        Scalar term = sum.arguments().getFirst();
-        return inPlaceOf(fold, sum.map(operand -> operand.equals(term) ? Scalars.call("abs", term) : operand));
-    }
-
     private static boolean isPower(Scalar term) {
         return term instanceof Scalar.Raw || PlanFunction.POWER.is(term) || PlanFunction.SIZE_POWER.is(term);
     }
 
     private static Scalar infinitiesAmong(Scalar fold) {
-        Aggregate sum = functionOf(fold);
+        Aggregate sum = Aggregates.functionOf(fold);
         Scalar isInfinite = Scalars.call("not", PlanFunction.IS_FINITE.call(SqlType.BOOLEAN, sum.arguments()));
         Aggregate count =
                 Aggregates.countRows(Scalars.and(Stream.concat(Stream.ofNullable(sum.filter()), Stream.of(isInfinite))
                         .toList()));
-        return inPlaceOf(fold, count);
-    }
-
-    private static Scalar inPlaceOf(Scalar fold, Aggregate function) {
-        return fold instanceof Window window
-                ? new Window(function, window.partition(), window.order(), window.frame())
-                : function;
+        return Aggregates.inPlaceOf(fold, count);
     }
 }

@@ -24,9 +24,6 @@ public final class Numbers {
     private static final String FINITE =
             "CASE WHEN NOT isfinite({0}) THEN error('22003: " + OVERFLOW + "') ELSE {0} END";
 
-    /** Below 10⁷, a double's error is within what roundings allow for. */
-    private static final String UNCANCELLED = "CASE WHEN {1} >= 1e7 AND {1} / {3} > abs({0}) THEN {2} ELSE {0} END";
-
     private Numbers() {}
 
     public static Scalar real(double value) {
@@ -93,20 +90,17 @@ public final class Numbers {
         return new Scalar.Raw(FINITE, List.of(total), total.type());
     }
 
-    /** The total, which has too few right digits if the size of its terms is more than {@code times} its own. */
-    static Scalar unlessCancelled(Scalar total, Scalar size, double times) {
-        return new Scalar.Raw(
-                UNCANCELLED,
-                List.of(total, size, PlanFunction.CERTAIN_BELOW.call(size.type(), size, real(0)), real(times)),
-                total.type());
-    }
-
+    /** Whether it chooses between a double and what stands for it once its terms have cancelled. */
     public static boolean isTestOfCancelling(Scalar scalar) {
-        return scalar instanceof Scalar.Raw raw && raw.template().equals(UNCANCELLED);
+        return scalar instanceof Scalar.Call choice
+                && choice.name().equals("case")
+                && choice.type().isFloatingNumeric()
+                && PlanFunction.HAS_CANCELLED.is(choice.arguments().getFirst());
     }
 
+    /** Whether it may fail in a way that a more careful run mends. */
     static boolean isTestOfTotal(Scalar scalar) {
-        return isTestOfCancelling(scalar)
+        return PlanFunction.CANCELLED.is(scalar)
                 || (scalar instanceof Scalar.Raw raw && raw.template().equals(FINITE));
     }
 

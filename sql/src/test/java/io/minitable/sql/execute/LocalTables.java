@@ -123,7 +123,7 @@ final class LocalTables implements AutoCloseable {
                 ReadSettings.DEFAULTS.withSample(rate == null ? null : Rate.parse(rate)),
                 new Catalog(catalog.build()),
                 dimensions,
-                false);
+                0);
     }
 
     /** With the tails and surveys that its bounds ask for. */

@@ -1,0 +1,221 @@
+package io.minitable.sql.digits;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Keeps wrong digits out of the doubles of floating numerics, wherever those go next. A value that is far below the {@linkplain
+ * TermSizes size} of its terms is worked out from its recipe. If only a dearer run has that, this one fails. A value that has lost
+ * fewer digits is cut to those that are left.
+ *
+ * <pre>
+ * Aggregation[s = sum(x)](rows)  →  Project[s = CASE WHEN t is far below n THEN exact or error ELSE cut(t, n) END]
+ *                                       (Aggregation[t = sum(x), n = sum(abs(x))](rows))
+ * </pre>
+ *
+ * @param leavesDoubles whether anything that is not approximate is made of a floating numeric
+ * @param makesFloats whether a float is made of one, which has no notice
+ * @param decides whether this run rounds or compares doubles that have no recipe
+ */
+record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles, boolean makesFloats, boolean decides) {
+    /** Roundings and comparisons allow for three lost digits. */
+    private static final double FEW_LOST = 1e3;
+
+    /** Many terms of both signs often lose three digits, and exact ones can take a hundred times as long. */
+    private static final double MANY_LOST = 1e6;
+
+    /** The logarithms of neighbouring values may lose six digits in every row. */
+    private static final double MOST_LOST = 1e10;
+
+    /** Below this size, a double's error is within what roundings allow for. */
+    private static final double LARGE = 1e7;
+
+    /** From this size, a double may lack whole digits. */
+    private static final double HUGE = 1e14;
+
+    /** No value is this far below its size. */
+    private static final double NEVER = 1e300;
+
+    /** @param bound the query as it was before it got its recipes */
+    static Relation apply(Relation query, Relation bound, Variables variables, Effort effort) {
+        if (!Trees.containsScalar(query, part -> part.type().isFloatingNumeric())) {
+            return query;
+        }
+        boolean leavesDoubles = Trees.containsScalar(
+                bound,
+                part -> !isApproximate(part.type())
+                        && part.children().stream().anyMatch(child -> isApproximate(child.type())));
+        boolean decides = (effort == Effort.FUNCTIONS && leavesDoubles)
+                || Trees.containsScalar(
+                        query, part -> PlanFunction.OFF_BOUNDARY.is(part) || PlanFunction.TOO_CLOSE.is(part));
+        boolean makesFloats = Trees.containsScalar(
+                bound,
+                part -> part instanceof Scalar.Cast cast
+                        && cast.type().is(PgType.FLOAT8)
+                        && cast.value().type().isFloatingNumeric());
+        var checks = new CheckCancelling(variables, effort, leavesDoubles, makesFloats, decides);
+        Relation checked = Trees.rewrite(query, checks::rewrite);
+        return leavesDoubles && checked instanceof Project top ? checks.shown(top) : checked;
+    }
+
+    private static boolean isApproximate(SqlType type) {
+        return (type.is(PgType.NUMERIC_ARRAY) ? type.element() : type).isFloatingNumeric();
+    }
+
+    /** What is rounded, compared or cast on its way is cut only at the end, since cutting adds to its error. */
+    private Relation shown(Project top) {
+        var sizes = new TermSizes(new RecipeSource(variables, top.input()), variables);
+        Project cut = top.map(
+                input -> input,
+                value -> sizes.of(value).map(size -> cut(value, size)).orElse(value));
+        return new Project(sizes.source().rows(), cut.bindings());
+    }
+
+    private static Scalar cut(Scalar value, Scalar size) {
+        return PlanFunction.RIGHT_DIGITS.call(value.type(), value, size);
+    }
+
+    private Relation rewrite(Relation operator) {
+        if (operator.inputs().size() > 1
+                || operator.scalars().stream().noneMatch(scalar -> isApproximate(scalar.type()))) {
+            return operator;
+        }
+        var sizes = new TermSizes(new RecipeSource(variables, CompareExactly.rowsOf(operator)), variables);
+        Relation checked = operator.map(input -> input, scalar -> checked(scalar, sizes));
+        return switch (checked) {
+            case Aggregation groups ->
+                withTotalsChecked(
+                        operator,
+                        groups.aggregates(),
+                        sizes,
+                        (rows, folds) -> new Aggregation(rows, groups.keys(), groups.groupingSets(), folds));
+            case Windowing windowing -> withTotalsChecked(operator, windowing.windows(), sizes, Windowing::new);
+            case Relation.Sort _ -> operator;
+            default ->
+                CompareExactly.withColumnsOf(operator, checked.map(_ -> sizes.source().rows(), scalar -> scalar));
+        };
+    }
+
+    /** A column has been checked where it was computed. */
+    private Scalar checked(Scalar value, TermSizes sizes) {
+        Scalar inner = withOperandsChecked(value, sizes);
+        return !TermSizes.follows(inner) || Scalars.isVolatile(inner)
+                ? inner
+                : sizes.of(inner).map(size -> tested(inner, size, sizes.source())).orElse(inner);
+    }
+
+    private Scalar withOperandsChecked(Scalar value, TermSizes sizes) {
+        if (!isApproximate(value.type())) {
+            return value;
+        }
+        boolean addsSizes = TermSizes.follows(value) || isTotal(value);
+        return value.map(operand -> addsSizes ? withOperandsChecked(operand, sizes) : checked(operand, sizes));
+    }
+
+    private static boolean isTotal(Scalar fold) {
+        if (!(fold instanceof Aggregate || fold instanceof Scalar.Window) || Scalars.isVolatile(fold)) {
+            return false;
+        }
+        Aggregate function = Aggregates.functionOf(fold);
+        return (function.name().matches("sum|avg") || Aggregates.SPREADS.contains(function.name()))
+                && function.arguments().getFirst().type().isFloatingNumeric();
+    }
+
+    private Relation withTotalsChecked(
+            Relation operator,
+            List<Binding> folds,
+            TermSizes sizes,
+            BiFunction<Relation, List<Binding>, Relation> rebuild) {
+        List<Binding> computed = new ArrayList<>();
+        Map<Variable, Scalar> totals = new LinkedHashMap<>();
+        Map<Scalar, Scalar> totalSizes = new LinkedHashMap<>();
+        for (Binding fold : folds) {
+            if (isTotal(fold.value())) {
+                Binding total = variables.bind("total", fold.value());
+                Binding terms = variables.bind("size", sizeOfTerms(fold.value(), sizes));
+                computed.addAll(List.of(total, terms));
+                totals.put(fold.variable(), total.variable());
+                totalSizes.put(total.variable(), sizeOfTotal(total, terms.variable()));
+            } else {
+                computed.add(fold);
+            }
+        }
+        var above = new RecipeSource(variables, rebuild.apply(sizes.source().rows(), computed));
+        if (totals.isEmpty()) {
+            return CompareExactly.withColumnsOf(operator, above.rows());
+        }
+        totals.replaceAll((_, total) -> tested(total, requireNonNull(totalSizes.get(total)), above));
+        return new Project(
+                above.rows(),
+                operator.columns().stream()
+                        .map(column -> new Binding(column, totals.getOrDefault(column, column)))
+                        .toList());
+    }
+
+    /** The same sum or average of the terms' sizes, or for a spread the largest. */
+    private static Scalar sizeOfTerms(Scalar fold, TermSizes sizes) {
+        Aggregate total = Aggregates.functionOf(fold);
+        return Aggregates.inPlaceOf(
+                fold,
+                new Aggregate(
+                        Aggregates.SPREADS.contains(total.name()) ? "max" : total.name(),
+                        List.of(sizes.orOwn(total.arguments().getFirst())),
+                        false,
+                        total.filter(),
+                        List.of(),
+                        total.side(),
+                        SqlType.DOUBLE));
+    }
+
+    private static Scalar sizeOfTotal(Binding total, Scalar terms) {
+        return Aggregates.functionOf(total.value()).name().startsWith("var")
+                ? PlanFunction.VARIANCE_SIZE.call(SqlType.DOUBLE, total.variable(), terms)
+                : terms;
+    }
+
+    private Scalar tested(Scalar value, Scalar size, RecipeSource source) {
+        Optional<Scalar> cheap = source.with(effort.ofResults(), variables).recipe(value);
+        Optional<Scalar> recipe =
+                cheap.or(() -> source.with(Effort.FUNCTIONS, variables).recipe(value));
+        boolean canBeExact = recipe.isPresent() || hasRecipe(value, source, Effort.EVERYWHERE);
+        boolean isStrict = cheap.isPresent() || decides || (makesFloats && hasRecipe(value, source, Effort.TOTALS));
+        Scalar test = PlanFunction.HAS_CANCELLED.call(
+                SqlType.BOOLEAN,
+                value,
+                size,
+                Numbers.real(canBeExact || decides ? LARGE : HUGE),
+                Numbers.real(isStrict ? FEW_LOST : MANY_LOST),
+                Numbers.real(!canBeExact ? NEVER : cheap.isEmpty() && recipe.isPresent() ? MOST_LOST : MANY_LOST));
+        Scalar otherwise = recipe.map(found -> Recipe.valueOf(found, value.type()))
+                .orElseGet(() -> PlanFunction.CANCELLED.call(value.type(), size));
+        boolean isCutLater = decides || (leavesDoubles && canBeExact);
+        return new Call("case", List.of(test, otherwise, isCutLater ? value : cut(value, size)), value.type());
+    }
+
+    private boolean hasRecipe(Scalar value, RecipeSource source, Effort spent) {
+        return new RecipeSearch(variables, spent).of(source.rows(), value).isPresent();
+    }
+}

@@ -1,0 +1,131 @@
+package io.minitable.sql.digits;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds the <em>size</em> of a floating numeric: what it would be if none of its terms cancelled. Its double is right to the
+ * 15th digit of that. Unlike {@link ErrorBounds} it needs no recipe, and is only as sure as a value that is shown must be.
+ */
+record TermSizes(RecipeSource source, Variables variables) {
+    private static final Set<String> FOLLOWED =
+            Set.of("+", "-", "*", "/", "%", "abs", "trim_scale", "ln", "log", "case", "coalesce");
+
+    private record Found(Relation rows, Variable size) {}
+
+    /** Whether the value's size takes in those of its operands. */
+    static boolean follows(Scalar value) {
+        return value instanceof Call call && call.type().isFloatingNumeric() && FOLLOWED.contains(call.name());
+    }
+
+    /** There is none if the value is its own size. */
+    Optional<Scalar> of(Scalar value) {
+        if (value instanceof Variable column && column.type().isFloatingNumeric()) {
+            return column(source.rows(), column).map(found -> {
+                source.widen(found.rows);
+                return found.size;
+            });
+        }
+        return Cancellation.at(value)
+                .map(Cancellation::sizeLeft)
+                .or(() -> follows(value) ? call((Call) value) : Optional.empty());
+    }
+
+    Scalar orOwn(Scalar value) {
+        return of(value).orElseGet(() -> own(value));
+    }
+
+    private static Scalar own(Scalar value) {
+        return Scalars.call("abs", Numbers.asDouble(value));
+    }
+
+    private Optional<Scalar> call(Call call) {
+        List<Optional<Scalar>> found = call.arguments().stream().map(this::of).toList();
+        List<Scalar> sizes = Streams.zip(
+                        call.arguments().stream(),
+                        found.stream(),
+                        (operand, size) -> size.orElseGet(() -> operand.type().is(PgType.BOOL) ? operand : own(operand)))
+                .toList();
+        Scalar last = call.arguments().getLast();
+        if (call.name().matches("[-+%]") && sizes.size() == 2) {
+            return Optional.of(PlanFunction.SUM.call(SqlType.DOUBLE, sizes));
+        } else if (call.name().matches("ln|log") && !isWhole(last)) {
+            return Optional.of(PlanFunction.SUM.call(SqlType.DOUBLE, own(call), over(sizes.getLast(), last)));
+        } else if (found.stream().allMatch(Optional::isEmpty)) {
+            return Optional.empty();
+        }
+        return Optional.of(switch (call.name()) {
+            case "*" -> PlanFunction.PRODUCT.call(SqlType.DOUBLE, sizes);
+            case "/" ->
+                PlanFunction.PRODUCT.call(SqlType.DOUBLE, over(sizes.getFirst(), last), over(sizes.getLast(), last));
+            case "case", "coalesce" -> new Call(call.name(), sizes, SqlType.DOUBLE);
+            case "log" -> own(call);
+            default -> sizes.getFirst();
+        });
+    }
+
+    /** The logarithm of a whole number is zero, or far from it. */
+    private static boolean isWhole(Scalar value) {
+        return Numbers.isExact(value.type()) && value.type().scale() == 0;
+    }
+
+    private static Scalar over(Scalar size, Scalar divisor) {
+        return PlanFunction.QUOTIENT.call(SqlType.DOUBLE, size, own(divisor));
+    }
+
+    /** Brings the size up from where the column was checked. The uses of a common table must keep the same columns. */
+    private Optional<Found> column(Relation rows, Variable column) {
+        if (!rows.columns().contains(column) || CommonUse.at(rows).isPresent()) {
+            return Optional.empty();
+        }
+        return switch (rows) {
+            case Project project -> {
+                Scalar value = requireNonNull(Trees.definitions(project.bindings()).get(column));
+                yield value instanceof Variable below
+                        ? column(project.input(), below).map(found -> with(project, found.rows, found.size))
+                        : Cancellation.at(value).map(checked -> with(project, project.input(), checked.sizeLeft()));
+            }
+            case Relation.Filter _,
+                    Relation.Sort _,
+                    Relation.Limit _,
+                    Relation.Unnest _,
+                    Relation.Windowing _,
+                    Relation.Join _ ->
+                rows.inputs().stream()
+                        .flatMap(holder -> column(holder, column).stream()
+                                .map(found -> new Found(
+                                        rows.map(input -> input.equals(holder) ? found.rows : input, scalar -> scalar),
+                                        found.size)))
+                        .findFirst();
+            default -> Optional.empty();
+        };
+    }
+
+    private Found with(Project project, Relation input, Scalar size) {
+        Binding added = project.bindings().stream()
+                .filter(binding -> binding.value().equals(size))
+                .findAny()
+                .orElseGet(() -> variables.bind("size", size));
+        List<Binding> bindings =
+                project.bindings().contains(added) ? project.bindings() : Trees.append(project.bindings(), added);
+        return new Found(new Project(input, bindings), added.variable());
+    }
+}
