@@ -2,6 +2,7 @@ package io.minitable.lab.panel;
 
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.sql.bind.LoneTable;
 import io.minitable.core.Micros;
 import io.minitable.core.Rate;
 import io.minitable.engine.Engine;
@@ -36,7 +37,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** A gateway's steps for a panel on a {@link LoneShard}, apart, so that the shard gets what it would in a cluster. */
-final class LoneGateway implements Namespace, AutoCloseable {
+final class LoneGateway implements AutoCloseable {
     private static final long MEMORY_BYTES = 256 << 20;
 
     private final Engine engine;
@@ -46,7 +47,8 @@ final class LoneGateway implements Namespace, AutoCloseable {
     }
 
     Plan plan(String sql) {
-        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), this, Parameters.NONE);
+        var names = new LoneTable(ChurningPages.SCHEMA, Micros.toInstant(ChurningPages.START));
+        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), names, Parameters.NONE);
         return Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
     }
 
@@ -69,26 +71,6 @@ final class LoneGateway implements Namespace, AutoCloseable {
                     .map(row -> Arrays.stream(row).map(String::valueOf).collect(joining("\t")))
                     .toList();
         }
-    }
-
-    @Override
-    public Optional<Table> table(Name name) {
-        return Optional.of(new Table.Stored(name.name(), 1, ChurningPages.SCHEMA));
-    }
-
-    @Override
-    public List<Routine> routines(Name name) {
-        return List.of();
-    }
-
-    @Override
-    public ZoneId timeZone() {
-        return ZoneOffset.UTC;
-    }
-
-    @Override
-    public Instant now() {
-        return Micros.toInstant(ChurningPages.START);
     }
 
     @Override

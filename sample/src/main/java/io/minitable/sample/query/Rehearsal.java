@@ -1,5 +1,6 @@
 package io.minitable.sample.query;
 
+import io.minitable.sql.bind.LoneTable;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
@@ -208,31 +209,9 @@ final class Rehearsal {
 
     /** What the shards are first asked for a query on one table. */
     static Fragment fragmentOf(String sql, TableSchema schema) {
-        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), new OneTable(schema), Parameters.NONE);
+        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), new LoneTable(schema, Instant.EPOCH), Parameters.NONE);
         Plan plan =
                 Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
         return ((Read.Partial) plan.reads().getFirst()).fragment();
-    }
-
-    private record OneTable(TableSchema schema) implements Namespace {
-        @Override
-        public Optional<Table> table(Name name) {
-            return Optional.of(new Table.Stored(name.name(), 1, schema));
-        }
-
-        @Override
-        public List<Routine> routines(Name name) {
-            return List.of();
-        }
-
-        @Override
-        public ZoneId timeZone() {
-            return ZoneOffset.UTC;
-        }
-
-        @Override
-        public Instant now() {
-            return Instant.EPOCH;
-        }
     }
 }

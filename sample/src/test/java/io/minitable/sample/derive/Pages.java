@@ -1,5 +1,6 @@
 package io.minitable.sample.derive;
 
+import io.minitable.sql.bind.LoneTable;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Micros;
@@ -114,7 +115,7 @@ final class Pages {
     /** As a fragment has it. */
     static Scalar expression(String sql, ZoneId zone) {
         var project = (Relation.Project) Binder.bindQuery(
-                        Parser.parseQuery("SELECT " + sql + " FROM pages"), new OnlyPages(zone), Parameters.NONE)
+                        Parser.parseQuery("SELECT " + sql + " FROM pages"), new LoneTable(SCHEMA, zone, Instant.parse("2024-03-31T12:00:00Z")), Parameters.NONE)
                 .relation();
         List<Variable> columns = Trees.scans(project).getFirst().columns();
         return Trees.replace(
@@ -122,22 +123,5 @@ final class Pages {
                 part -> part instanceof Variable column
                         ? Columns.stored(columns.indexOf(column), column.type())
                         : part);
-    }
-
-    private record OnlyPages(ZoneId timeZone) implements Namespace {
-        @Override
-        public Optional<Table> table(Name name) {
-            return Optional.of(new Table.Stored("pages", 1, SCHEMA));
-        }
-
-        @Override
-        public List<Routine> routines(Name name) {
-            return List.of();
-        }
-
-        @Override
-        public Instant now() {
-            return Instant.parse("2024-03-31T12:00:00Z");
-        }
     }
 }

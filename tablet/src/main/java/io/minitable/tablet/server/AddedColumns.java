@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.sql.bind.LoneTable;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Gives defaults to the columns that were added after a Java client opened its table. Left out, they would read as those of
  * the rows that existed when they were added. For the rows of one request, which is as one statement in UTC.
  */
-final class AddedColumns implements Namespace {
+final class AddedColumns {
     private final TableSchema schema;
     private final Instant now;
     private final RandomGenerator random;
@@ -103,7 +104,7 @@ final class AddedColumns implements Namespace {
     }
 
     private BoundQuery query(Default wanted, int rows) {
-        return Defaults.query(schema.columns().get(wanted.position()), this, rows);
+        return Defaults.query(schema.columns().get(wanted.position()), new LoneTable(schema, now), rows);
     }
 
     /** Whether some row was not filled for want of a default that the engine has not been asked for. */
@@ -145,25 +146,5 @@ final class AddedColumns implements Namespace {
     /** Of version 4. {@link UUID#randomUUID} would not draw from the node's environment. */
     private UUID randomUuid() {
         return new UUID((random.nextLong() & ~0xF000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE);
-    }
-
-    @Override
-    public Optional<Table> table(Name name) {
-        return Optional.empty();
-    }
-
-    @Override
-    public List<Routine> routines(Name name) {
-        return List.of();
-    }
-
-    @Override
-    public ZoneId timeZone() {
-        return ZoneOffset.UTC;
-    }
-
-    @Override
-    public Instant now() {
-        return now;
     }
 }
