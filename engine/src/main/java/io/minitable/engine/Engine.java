@@ -54,7 +54,11 @@ public final class Engine implements AutoCloseable {
     /** Opens an engine that may also use these files. */
     public static Engine open(Path directory, long memoryBytes, int threads, List<Path> files) {
         try {
-            Path home = Files.createDirectories(directory).toRealPath();
+            if (!Files.isDirectory(directory)) {
+                // Not its parents: a worker that outlives its node must not bring a deleted data folder back.
+                Files.createDirectory(directory);
+            }
+            Path home = directory.toRealPath();
             Path spill = home.resolve("spill");
             Folders.delete(spill);
             var connection = new DuckDBDriver().connect("jdbc:duckdb:", options(spill, memoryBytes, threads));

@@ -3,6 +3,7 @@ package io.minitable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.UncheckedIOException;
 import io.minitable.core.MinitableException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,15 @@ class EngineTest {
     void close() {
         session.close();
         engine.close();
+    }
+
+    @Test
+    void aFolderThatWasDeletedIsNotMadeAgain() {
+        Path deleted = directory.resolve("deleted");
+
+        assertThatThrownBy(() -> Engine.open(deleted.resolve("worker"), 64 << 20, 1))
+                .isInstanceOf(UncheckedIOException.class);
+        assertThat(deleted).doesNotExist();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.minitable.engine.worker;
 
+import java.nio.file.Files;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.Folders;
@@ -75,6 +76,7 @@ final class WorkerProcess {
         builder.environment().put("DUCKDB_JE_MALLOC_CONF", "retain:false,narenas:2");
         builder.environment().put("MALLOC_ARENA_MAX", "4");
         try {
+            Files.createDirectories(folder);
             var worker = new WorkerProcess(builder.start(), readers);
             Thread.ofPlatform()
                     .name("minitable-engine-worker")
