@@ -22,6 +22,7 @@ past `gateway.max_scan_tablets` tablets of a large table it needs `minitable.all
 the sessions' shared memory. Not measured. A retry no longer sees others' newer writes in its subqueries, which is
 PostgreSQL's behaviour too.
 
-**What is left.** A subquery of the system tables that depends on the row reads them anew each time.
+**Mended later.** A subquery of the system tables that depended on the row read them anew for each batch, so one `RETURNING` listed five watermarks. Each such table's rows are now kept
+once they have been read (`CornersOfSqlTest.aWriteReadsASystemTableOnce`).
 
 **Test.** `WriteSubqueriesTest`, which compares seeded writes with PostgreSQL beside another writer.

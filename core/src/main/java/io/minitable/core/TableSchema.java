@@ -194,12 +194,17 @@ public final class TableSchema {
     }
 
     public ByteString valueOf(List<? extends @Nullable Object> row) {
+        return bounded(imageOf(row));
+    }
+
+    /** The same cells, not to be stored. The defaults of added columns take no room in a stored row, so these may be over its limit. */
+    public ByteString imageOf(List<? extends @Nullable Object> row) {
         requireSize(row, columns.size(), "row");
         RowValue.Builder cells = new RowValue.Builder(384);
         for (int position : cellColumns) {
             cells.add(position == DROPPED ? null : columns.get(position).coerce(row.get(position)));
         }
-        return bounded(cells.build());
+        return cells.build();
     }
 
     /** The patch that sets the columns at these positions and leaves the others. */

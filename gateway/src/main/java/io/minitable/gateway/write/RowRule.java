@@ -157,7 +157,7 @@ final class RowRule {
         }
         Change change = change(schema.keyOf(row), assigned, timestamp);
         assigned.forEach(row::set);
-        return needsImage ? change.withImage(schema.valueOf(row)) : change;
+        return needsImage ? change.withImage(schema.imageOf(row)) : change;
     }
 
     /** A timestamp of 0 sets no condition. */

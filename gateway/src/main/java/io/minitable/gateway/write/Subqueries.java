@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import com.google.common.base.Suppliers;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.InParallel;
@@ -145,7 +146,7 @@ final class Subqueries implements AutoCloseable {
                 }
             }
         }
-        return subquery.withRelation(fixInside(Trees.rewrite(relation, this::drawOnce)));
+        return subquery.withRelation(fixInside(Trees.rewrite(relation, operator -> readOnce(drawOnce(operator)))));
     }
 
     private Relation fixInside(Relation relation) {
@@ -159,6 +160,16 @@ final class Subqueries implements AutoCloseable {
                         && Trees.outerVariables(use.rows()).isEmpty())
                 .map(use -> held(use.rows(), commonTables.computeIfAbsent(use.table(), _ -> rows(use.rows()))))
                 .orElse(operator);
+    }
+
+    /** A system table has no snapshot, so its rows are kept once they have been asked for. */
+    private static Relation readOnce(Relation operator) {
+        return operator instanceof Relation.Scan scan && scan.table() instanceof Table.Virtual table
+                ? new Relation.Scan(
+                        new Table.Virtual(table.name(), table.columns(), Suppliers.memoize(table.rows()::get)),
+                        scan.columns(),
+                        scan.samplePercent())
+                : operator;
     }
 
     private static boolean isVolatile(Relation relation) {
