@@ -11,6 +11,10 @@
 | `x = ANY (ARRAY[a, b]) … GROUP BY ARRAY[a, b]` failed with `42803`. | The elements are taken from the key. |
 | `count(DISTINCT (SELECT …))` on a sample failed with DuckDB's words about lambdas. | The count of rare values uses no lambda now. |
 | A numeric too large for `integer` failed with `22P02`. | It is `22003`. |
+| `random() < ANY (ARRAY[(SELECT …)])`, and `(SELECT …) + random() * interval …`, failed with DuckDB's words about a column. | The value that is drawn once is a lambda's parameter, and a lambda takes no subquery. Those are passed in too, with the `CASE` that guards them. |
+| An aggregate of only outer columns in a subquery's `WHERE`, `ON` or `FROM`, or inside another aggregate, failed with `42803` or DuckDB's words. | It is valid, and is refused with `0A000`, as it was in the subquery's list. |
+| A numeric of over 38 digits failed with DuckDB's words, or with `22P02` in an exact sum of quotients. | It is `22003`, and the error names the limit. |
+| An array literal such as `'{1e30,1e-17}'::numeric[]` failed with `22P02`. | No one scale holds its elements, so it is an array of floating numerics now. |
 
 An `UPDATE` that sets a constant which is too long fails though no row matches. PostgreSQL does the same.
 
@@ -20,4 +24,4 @@ An `UPDATE` that sets a constant which is too long fails though no row matches. 
 near a boundary, give `22003`, since the engine has no such type. `sum(NULL)` and `max` of booleans get an answer, and `regclass` is sent as `text`. The manual lists these, and
 `aProductMayHaveMoreThan38Digits` is expected to fail.
 
-**Tests.** The lines of `queries.sql` and `errors.sql` for these, and `SameAsPostgresTest.anInfinityLateInALongResultIsNoOverflow`.
+**Tests.** The lines of `queries.sql`, `draws.sql`, `refused.sql` and `errors.sql` for these, `CornersOfSqlTest`, and `SameAsPostgresTest.anInfinityLateInALongResultIsNoOverflow`.

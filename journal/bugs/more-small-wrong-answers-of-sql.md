@@ -13,6 +13,6 @@
 
 **Cost.** Not measured. A set below a sort or an ordered aggregate is numbered by one thread. `set_config` beside a user's table, which used to work, is refused.
 
-**Left.** `SELECT set_config(…) FROM pg_settings WHERE …` runs whatever its condition is.
+**Mended later.** `SELECT set_config(…) FROM pg_settings WHERE …` ran whatever its condition was. It is now refused, unless the condition only names the same setting, as tools write it.
 
 **Tests.** The lines for these in `orders.sql`, `queries.sql` and `refused.sql` of `SameAsPostgresTest`, and in `defaults.sql` of `SchemaTest`.

@@ -30,3 +30,6 @@ select count(*) from mixed where array_length(array_remove(array[floor(random() 
 select count(*) from mixed where cardinality(array_remove(array[0, 1], floor(random() * 2)::int)) <> 1
 select count(*) from mixed where cardinality(array_positions(array[0, 1], floor(random() * 2)::int)) <> 1
 select count(*) from mixed where array_replace(array[0, 0], 0, floor(random() * 2)::int)::text not in ('{0,0}', '{1,1}')
+select count(*) from mixed where random() < any (array[(select 2), 0.0])
+select count(*) from mixed where random() < all (array[case when i <> 0 then (select 2 + 0 / i) else 2 end, 3])
+select count(*) from mixed where (select timestamptz '2024-01-01') + random() * interval '1 day' >= '2024-01-01'

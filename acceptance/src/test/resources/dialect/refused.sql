@@ -61,3 +61,8 @@ select (lag(array[n], 1, array[n * 0.5]) over (order by id))::text from mixed
 select x::text from (select array[n] x from mixed union all select array[n * 0.5] from mixed) t
 select x::text from (select array[1.5] x union select array[1.25]) t
 select x::text from (values (array[1.5]), (array[1.25])) t (x)
+select lang from docs d group by lang having exists (select from mixed m where m.id < max(d.bytes))
+select set_config('timezone', 'Asia/Tokyo', false) from pg_settings where false
+select set_config('timezone', 'Asia/Tokyo', false) from pg_settings where name = 'no_such_setting'
+select (select sum(m.id + max(d.bytes)) from mixed m) from docs d
+select status, (select count(*) from generate_series(1, max(d.status))) from docs d group by 1

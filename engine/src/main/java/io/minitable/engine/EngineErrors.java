@@ -56,6 +56,10 @@ final class EngineErrors {
             rule("Conversion Error", "22P02"),
             rule("Out of Range Error: cannot take logarithm", "2201E"),
             rule("Out of Range Error: cannot take square root", "2201F"),
+            rule(
+                    "Out of Range Error: Overflow in (\\w+ of DECIMAL\\(38|HUGEINT|\\w+ of INT128)",
+                    "22003",
+                    "a numeric needs more than 38 digits: round its operands, or cast them to float8"),
             rule("Out of Range Error", "22003"),
             rule(
                     "Invalid Input Error: (missing |invalid (escape|character class|perl|rep)|no argument for|bad rep)",

@@ -1,6 +1,5 @@
 package io.minitable.engine.worker;
 
-import java.nio.file.Files;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.Folders;
@@ -9,6 +8,7 @@ import io.minitable.protocol.FromWorker;
 import io.minitable.protocol.ToWorker;
 import io.minitable.protocol.WorkerPage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

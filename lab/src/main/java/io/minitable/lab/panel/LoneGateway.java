@@ -2,7 +2,6 @@ package io.minitable.lab.panel;
 
 import static java.util.stream.Collectors.joining;
 
-import io.minitable.sql.bind.LoneTable;
 import io.minitable.core.Micros;
 import io.minitable.core.Rate;
 import io.minitable.engine.Engine;
@@ -12,9 +11,8 @@ import io.minitable.protocol.RowBatch;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
-import io.minitable.sql.bind.Routine;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fragment.Fragments;
@@ -24,16 +22,10 @@ import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.PushFiltersDown;
-import io.minitable.sql.syntax.Name;
-import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** A gateway's steps for a panel on a {@link LoneShard}, apart, so that the shard gets what it would in a cluster. */

@@ -1,6 +1,5 @@
 package io.minitable.sample.query;
 
-import io.minitable.sql.bind.LoneTable;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
@@ -24,9 +23,8 @@ import io.minitable.sample.scan.Results;
 import io.minitable.sample.scan.ScanExecutor;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
-import io.minitable.sql.bind.Routine;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
@@ -39,19 +37,14 @@ import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.PushFiltersDown;
-import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.lang.foreign.Arena;
 import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -209,7 +202,8 @@ final class Rehearsal {
 
     /** What the shards are first asked for a query on one table. */
     static Fragment fragmentOf(String sql, TableSchema schema) {
-        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), new LoneTable(schema, Instant.EPOCH), Parameters.NONE);
+        BoundQuery query =
+                Binder.bindQuery(Parser.parseQuery(sql), new LoneTable(schema, Instant.EPOCH), Parameters.NONE);
         Plan plan =
                 Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
         return ((Read.Partial) plan.reads().getFirst()).fragment();

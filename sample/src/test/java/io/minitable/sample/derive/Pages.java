@@ -1,23 +1,19 @@
 package io.minitable.sample.derive;
 
-import io.minitable.sql.bind.LoneTable;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Micros;
 import io.minitable.core.TableSchema;
 import io.minitable.sample.block.TestShard;
 import io.minitable.sql.bind.Binder;
-import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
-import io.minitable.sql.bind.Routine;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Table;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -25,7 +21,6 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -115,7 +110,9 @@ final class Pages {
     /** As a fragment has it. */
     static Scalar expression(String sql, ZoneId zone) {
         var project = (Relation.Project) Binder.bindQuery(
-                        Parser.parseQuery("SELECT " + sql + " FROM pages"), new LoneTable(SCHEMA, zone, Instant.parse("2024-03-31T12:00:00Z")), Parameters.NONE)
+                        Parser.parseQuery("SELECT " + sql + " FROM pages"),
+                        new LoneTable(SCHEMA, zone, Instant.parse("2024-03-31T12:00:00Z")),
+                        Parameters.NONE)
                 .relation();
         List<Variable> columns = Trees.scans(project).getFirst().columns();
         return Trees.replace(

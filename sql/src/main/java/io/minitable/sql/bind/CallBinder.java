@@ -220,9 +220,7 @@ final class CallBinder {
         Aggregate aggregate =
                 new Aggregate(bare.name(), direct, call.distinct(), filter, order, bare.side(), bare.type());
         if (call.over() == null) {
-            aggregate
-                    .children()
-                    .forEach(child -> ExpressionBinder.requirePlain("the arguments of an aggregate", child));
+            aggregate.children().forEach(child -> expressions.requirePlain("the arguments of an aggregate", child));
         }
         return aggregate;
     }

@@ -27,8 +27,15 @@ final class Effects {
             return;
         }
         boolean keepsAll = isAbsentOr(select.where(), LiteralKind.BOOLEAN, "true");
-        if (select.from().isEmpty() ? keepsAll : select.from().stream().allMatch(Effects::isOfSettings)) {
+        boolean readsSettings =
+                select.from().size() == 1 && isOfSettings(select.from().getFirst());
+        if (keepsAll && (readsSettings || select.from().isEmpty())) {
             select.items().forEach(item -> allowIn(item.value()));
+        } else if (readsSettings) {
+            select.items().stream()
+                    .map(Query.Item::value)
+                    .filter(item -> setsWhatIsAskedFor(item, select.where()))
+                    .forEach(this::allowIn);
         } else if (keepsAll && select.from().size() == 1) {
             allowIn(select.from().getFirst());
         }
@@ -49,7 +56,18 @@ final class Effects {
         }
     }
 
-    /** Tools ask there whether the server has the setting, which the call finds out too. */
+    /** Tools ask {@code WHERE name = '…'} whether the server has the setting, which the call finds out too. */
+    private static boolean setsWhatIsAskedFor(Expression item, @Nullable Expression condition) {
+        return item instanceof Call call
+                && !call.arguments().isEmpty()
+                && condition instanceof Expression.Operator test
+                && test.name().equals("=")
+                && test.operands().getFirst() instanceof Expression.ColumnName column
+                && column.parts().getLast().equals("name")
+                && test.operands().getLast() instanceof Expression.Literal name
+                && name.equals(call.arguments().getFirst());
+    }
+
     private static boolean isOfSettings(FromItem item) {
         return item instanceof FromItem.Aliased aliased
                 ? isOfSettings(aliased.item())

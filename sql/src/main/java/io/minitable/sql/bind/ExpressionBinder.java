@@ -90,11 +90,18 @@ final class ExpressionBinder {
         return requirePlain(clause, bind(expression));
     }
 
-    static Scalar requirePlain(String clause, Scalar value) {
-        if (Scalars.contains(value, Scalar.Aggregate.class::isInstance)) {
+    Scalar requirePlain(String clause, Scalar value) {
+        requireNoAggregate(clause, value);
+        return requireNoWindow(clause, value);
+    }
+
+    /** One that belongs to an outer query would be allowed, if it were supported. */
+    void requireNoAggregate(String clause, Scalar value) {
+        if (Scalars.contains(value, part -> part instanceof Scalar.Aggregate && scope.isOuter(part))) {
+            throw Failures.outerAggregate();
+        } else if (Scalars.contains(value, Scalar.Aggregate.class::isInstance)) {
             throw Failures.grouping("aggregate functions are not allowed in " + clause);
         }
-        return requireNoWindow(clause, value);
     }
 
     static Scalar requireNoWindow(String clause, Scalar value) {

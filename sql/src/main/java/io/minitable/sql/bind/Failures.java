@@ -2,6 +2,7 @@ package io.minitable.sql.bind;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Name;
 
 /** The errors that only the binder raises. */
@@ -14,6 +15,13 @@ final class Failures {
 
     static MinitableException grouping(String message) {
         return new SqlState("42803").error(message);
+    }
+
+    /** PostgreSQL computes it in the outer query. */
+    static MinitableException outerAggregate() {
+        return Errors.unsupported(
+                "an aggregate in a subquery over only the columns of an outer query",
+                "Compute it in a WITH query, and use its column.");
     }
 
     static MinitableException windowing(String message) {

@@ -126,7 +126,8 @@ final class FromBinder {
         Lifter sets = new Lifter(context, ArrayFunctions::returnsSet);
         List<Named> columns = new ArrayList<>();
         for (Named column : columnsOf(call, columnName, expressions)) {
-            columns.add(column.withValue(ExpressionBinder.requirePlain("FROM", sets.lift(column.value()))));
+            expressions.requireNoAggregate("FROM", column.value());
+            columns.add(column.withValue(expressions.requirePlain("FROM", sets.lift(column.value()))));
         }
         boolean hasOwnName = columns.size() == 1 && !columns.getFirst().name().equals(columnName);
         List<Binding> arrays = new ArrayList<>(sets.lifted());

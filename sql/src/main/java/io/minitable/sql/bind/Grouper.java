@@ -4,7 +4,6 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Expression.Grouping;
 import io.minitable.sql.syntax.Expression.Row;
@@ -148,7 +147,7 @@ final class Grouper {
         } else if (Scalars.contains(aggregate, Variable.class::isInstance)
                 && !Scalars.contains(
                         aggregate, each -> each instanceof Variable variable && inputColumns.contains(variable))) {
-            throw Errors.unsupported("an aggregate in a subquery over only the columns of an outer query");
+            throw Failures.outerAggregate();
         }
         return aggregate;
     }

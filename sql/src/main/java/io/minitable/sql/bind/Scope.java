@@ -2,12 +2,16 @@ package io.minitable.sql.bind;
 
 import io.minitable.core.SqlState;
 import io.minitable.sql.bind.Output.Named;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +55,16 @@ record Scope(
             }
         }
         throw isWholeRow(name) ? Errors.unsupported("a whole row as a value") : Failures.noColumn(name);
+    }
+
+    /** Whether the value uses columns, and only those of the queries around this one. */
+    boolean isOuter(Scalar value) {
+        Set<Scalar.Variable> used = Trees.variables(value);
+        List<Scalar> own = Stream.concat(
+                        columns.stream(), tables.values().stream().flatMap(List::stream))
+                .map(Named::value)
+                .toList();
+        return !used.isEmpty() && Collections.disjoint(used, Trees.variables(own));
     }
 
     /** Whether the name is that of a table and of no column. */

@@ -207,7 +207,7 @@ final class SelectBinder {
                 context,
                 relation,
                 select.groupBy(),
-                key -> ExpressionBinder.requirePlain("GROUP BY", reference("GROUP BY", key)));
+                key -> expressions.requirePlain("GROUP BY", reference("GROUP BY", key)));
         Scalar having = select.having() == null
                 ? Constant.TRUE
                 : grouper.rewrite(context.typing()

@@ -72,9 +72,7 @@ final class WriteBinder {
         List<Binding> returning = write.returning().stream()
                 .flatMap(item -> row.item(item).stream())
                 .map(column -> context.variables()
-                        .bind(
-                                column.name(),
-                                context.forClient(ExpressionBinder.requirePlain("RETURNING", column.value()))))
+                        .bind(column.name(), context.forClient(row.requirePlain("RETURNING", column.value()))))
                 .toList();
         return new BoundWrite(table, target, action, returning, context.parameterTypes(), context.variables());
     }

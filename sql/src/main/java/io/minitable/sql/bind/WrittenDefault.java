@@ -13,6 +13,7 @@ import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.TypeNames;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
+import io.minitable.sql.value.TimeZones;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -50,11 +51,12 @@ public final class WrittenDefault {
     private static String pinned(String text, Constant value) {
         PgType kind = value.type().kind();
         return isTime(scalarKind(kind))
-                        && FAR_APART.stream()
-                                        .map(clock -> TextValues.parse(kind, text, clock))
-                                        .distinct()
-                                        .count()
-                                > 1
+                        && (TimeZones.hasLocalMeaning(text)
+                                || FAR_APART.stream()
+                                                .map(clock -> TextValues.parse(kind, text, clock))
+                                                .distinct()
+                                                .count()
+                                        > 1)
                 ? TextValues.format(kind, requireNonNull(value.value()), ZoneOffset.UTC)
                 : text;
     }

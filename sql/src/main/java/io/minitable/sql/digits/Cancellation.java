@@ -1,11 +1,11 @@
 package io.minitable.sql.digits;
 
-import java.util.List;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -19,7 +19,9 @@ record Cancellation(Scalar test, Scalar otherwise, boolean isCut) {
     static Optional<Cancellation> at(Scalar value) {
         return Numbers.isTestOfCancelling(value)
                 ? Optional.of(new Cancellation(
-                        value.children().getFirst(), value.children().get(1), PlanFunction.RIGHT_DIGITS.is(value.children().getLast())))
+                        value.children().getFirst(),
+                        value.children().get(1),
+                        PlanFunction.RIGHT_DIGITS.is(value.children().getLast())))
                 : Optional.empty();
     }
 
@@ -32,7 +34,6 @@ record Cancellation(Scalar test, Scalar otherwise, boolean isCut) {
     Scalar sizeLeft() {
         Scalar size = test.children().get(1);
         Scalar left = isCut ? PlanFunction.SIZE_ONCE_CUT.call(size.type(), value(), size) : size;
-        return new Call(
-                "case", List.of(test, Scalars.call("abs", Numbers.asDouble(otherwise)), left), size.type());
+        return new Call("case", List.of(test, Scalars.call("abs", Numbers.asDouble(otherwise)), left), size.type());
     }
 }

@@ -40,7 +40,8 @@ import java.util.function.BiFunction;
  * @param makesFloats whether a float is made of one, which has no notice
  * @param decides whether this run rounds or compares doubles that have no recipe
  */
-record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles, boolean makesFloats, boolean decides) {
+record CheckCancelling(
+        Variables variables, Effort effort, boolean leavesDoubles, boolean makesFloats, boolean decides) {
     /** Roundings and comparisons allow for three lost digits. */
     private static final double FEW_LOST = 1e3;
 
@@ -115,7 +116,8 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
             case Windowing windowing -> withTotalsChecked(operator, windowing.windows(), sizes, Windowing::new);
             case Relation.Sort _ -> operator;
             default ->
-                CompareExactly.withColumnsOf(operator, checked.map(_ -> sizes.source().rows(), scalar -> scalar));
+                CompareExactly.withColumnsOf(
+                        operator, checked.map(_ -> sizes.source().rows(), scalar -> scalar));
         };
     }
 
@@ -124,7 +126,9 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
         Scalar inner = withOperandsChecked(value, sizes);
         return !TermSizes.follows(inner) || Scalars.isVolatile(inner)
                 ? inner
-                : sizes.of(inner).map(size -> tested(inner, size, sizes.source())).orElse(inner);
+                : sizes.of(inner)
+                        .map(size -> tested(inner, size, sizes.source()))
+                        .orElse(inner);
     }
 
     private Scalar withOperandsChecked(Scalar value, TermSizes sizes) {

@@ -1,7 +1,7 @@
 package io.minitable.sql.digits;
 
-import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;

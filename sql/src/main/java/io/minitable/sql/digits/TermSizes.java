@@ -62,7 +62,8 @@ record TermSizes(RecipeSource source, Variables variables) {
         List<Scalar> sizes = Streams.zip(
                         call.arguments().stream(),
                         found.stream(),
-                        (operand, size) -> size.orElseGet(() -> operand.type().is(PgType.BOOL) ? operand : own(operand)))
+                        (operand, size) ->
+                                size.orElseGet(() -> operand.type().is(PgType.BOOL) ? operand : own(operand)))
                 .toList();
         Scalar last = call.arguments().getLast();
         if (call.name().matches("[-+%]") && sizes.size() == 2) {
@@ -72,14 +73,16 @@ record TermSizes(RecipeSource source, Variables variables) {
         } else if (found.stream().allMatch(Optional::isEmpty)) {
             return Optional.empty();
         }
-        return Optional.of(switch (call.name()) {
-            case "*" -> PlanFunction.PRODUCT.call(SqlType.DOUBLE, sizes);
-            case "/" ->
-                PlanFunction.PRODUCT.call(SqlType.DOUBLE, over(sizes.getFirst(), last), over(sizes.getLast(), last));
-            case "case", "coalesce" -> new Call(call.name(), sizes, SqlType.DOUBLE);
-            case "log" -> own(call);
-            default -> sizes.getFirst();
-        });
+        return Optional.of(
+                switch (call.name()) {
+                    case "*" -> PlanFunction.PRODUCT.call(SqlType.DOUBLE, sizes);
+                    case "/" ->
+                        PlanFunction.PRODUCT.call(
+                                SqlType.DOUBLE, over(sizes.getFirst(), last), over(sizes.getLast(), last));
+                    case "case", "coalesce" -> new Call(call.name(), sizes, SqlType.DOUBLE);
+                    case "log" -> own(call);
+                    default -> sizes.getFirst();
+                });
     }
 
     /** The logarithm of a whole number is zero, or far from it. */
@@ -98,7 +101,8 @@ record TermSizes(RecipeSource source, Variables variables) {
         }
         return switch (rows) {
             case Project project -> {
-                Scalar value = requireNonNull(Trees.definitions(project.bindings()).get(column));
+                Scalar value =
+                        requireNonNull(Trees.definitions(project.bindings()).get(column));
                 yield value instanceof Variable below
                         ? column(project.input(), below).map(found -> with(project, found.rows, found.size))
                         : Cancellation.at(value).map(checked -> with(project, project.input(), checked.sizeLeft()));

@@ -70,8 +70,10 @@ final class GuardSubqueries {
             case Call call ->
                 new Call(call.name(), GuardFailures.argumentsOf(call), call.type()).map(each -> guard(each, reached));
             case Subquery subquery -> onlyWhere(reached, subquery.map(operand -> guard(operand, reached)));
-            // Its operands may use the lambda's parameters, which mean nothing outside it.
-            case Scalar.Raw raw when raw.template().contains("lambda ") -> raw;
+            // A lambda's parameters mean nothing outside it.
+            case Scalar.Raw raw
+            when raw.template().contains("lambda ") ->
+                raw.map(operand -> Scalars.usesLambdaParameter(operand) ? operand : guard(operand, reached));
             default -> scalar.map(operand -> guard(operand, reached));
         };
     }

@@ -55,8 +55,7 @@ record PreparedQuery(
     static final List<Effort> RERUNS = List.of(Effort.SHOWN_TOTALS, Effort.EVERYWHERE);
 
     /** Each run after the first, whose number is 0, does dearer work on each row. */
-    static PreparedQuery of(
-            BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, int run) {
+    static PreparedQuery of(BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, int run) {
         return of(query, settings, catalog, dimensions, run, Findings.NONE);
     }
 

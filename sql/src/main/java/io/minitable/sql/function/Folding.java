@@ -48,12 +48,16 @@ public final class Folding {
             return new Constant(number, SqlType.of(number));
         } else if (constant.value() instanceof List<?> elements
                 && constant.type().is(PgType.NUMERIC_ARRAY)) {
+            List<SqlType> types = elements.stream()
+                    .filter(Objects::nonNull)
+                    .map(each -> SqlType.of((BigDecimal) each))
+                    .toList();
             return new Constant(
                     elements,
-                    elements.stream()
-                            .filter(Objects::nonNull)
-                            .map(each -> SqlType.of((BigDecimal) each))
+                    types.stream()
                             .reduce(Coercions::widest)
+                            .filter(widest ->
+                                    types.stream().allMatch(type -> type.wholeDigits() <= widest.wholeDigits()))
                             .orElse(SqlType.FLOATING_NUMERIC)
                             .array());
         }

@@ -61,7 +61,8 @@ public enum PlanFunction {
      * Whether a double is too far below the size of its terms. From the size that is the third argument on, that is the fourth
      * times below. Under it, it is the fifth times, unless the double is zero but for its error.
      */
-    HAS_CANCELLED("CASE WHEN {1} >= {2} THEN {1} / {3} > abs({0}) ELSE {1} / {4} > abs({0}) AND abs({0}) > {1} * 4e-16 END"),
+    HAS_CANCELLED(
+            "CASE WHEN {1} >= {2} THEN {1} / {3} > abs({0}) ELSE {1} / {4} > abs({0}) AND abs({0}) > {1} * 4e-16 END"),
     /** Fails in the rows that reach it, as {@link #TOO_CLOSE} does. */
     CANCELLED("CASE WHEN {0} >= 0 THEN "
             + Template.error(

@@ -1,5 +1,7 @@
 package io.minitable.sql.function;
 
+import static java.util.stream.Collectors.joining;
+
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,8 @@ public final class Scalars {
             throw new IllegalStateException(name + " needs a session");
         }
     });
+
+    private static final String ONCE = "once";
 
     private Scalars() {}
 
@@ -121,18 +126,36 @@ public final class Scalars {
         if (values.stream().noneMatch(Scalars::isVolatile)) {
             return expression.apply(values);
         }
-        List<String> names = new ArrayList<>();
-        List<String> holes = new ArrayList<>();
-        List<Scalar> once = new ArrayList<>();
-        for (Scalar value : values) {
-            holes.add("{" + (names.size() + 1) + "}");
-            names.add("once" + names.size());
-            once.add(new Scalar.Raw(names.getLast(), List.of(), value.type()));
-        }
-        Scalar body = expression.apply(once);
+        List<Scalar> passed = new ArrayList<>();
+        List<Scalar> once = values.stream().map(value -> pass(value, passed)).toList();
+        Scalar body = withoutSubqueries(expression.apply(once), passed);
+        String names = IntStream.range(0, passed.size()).mapToObj(i -> ONCE + i).collect(joining(", "));
+        String holes = IntStream.rangeClosed(1, passed.size())
+                .mapToObj(i -> "{" + i + "}")
+                .collect(joining(", "));
         return new Scalar.Raw(
-                "invoke(lambda " + String.join(", ", names) + ": {0}, " + String.join(", ", holes) + ")",
-                Stream.concat(Stream.of(body), values.stream()).toList(),
+                "invoke(lambda " + names + ": {0}, " + holes + ")",
+                Stream.concat(Stream.of(body), passed.stream()).toList(),
                 body.type());
+    }
+
+    public static boolean usesLambdaParameter(Scalar scalar) {
+        return contains(
+                scalar,
+                part -> part instanceof Scalar.Raw raw && raw.arguments().isEmpty());
+    }
+
+    /** The parameter of a lambda that stands for the value. */
+    private static Scalar pass(Scalar value, List<Scalar> passed) {
+        passed.add(value);
+        return new Scalar.Raw(ONCE + (passed.size() - 1), List.of(), value.type());
+    }
+
+    /** The engine takes no subquery in a lambda. Each is passed in with as much around it as can be, which may guard it. */
+    private static Scalar withoutSubqueries(Scalar body, List<Scalar> passed) {
+        if (!contains(body, Scalar.Subquery.class::isInstance)) {
+            return body;
+        }
+        return usesLambdaParameter(body) ? body.map(part -> withoutSubqueries(part, passed)) : pass(body, passed);
     }
 }

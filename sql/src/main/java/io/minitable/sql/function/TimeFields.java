@@ -63,7 +63,7 @@ public final class TimeFields {
         registry.expand("date_trunc(text, timestamptz, text) timestamptz", (typing, arguments) -> {
             Scalar zone = arguments.getLast();
             return zone instanceof Constant(String name, var _)
-                    ? truncateIn(Zones.named(name), arguments)
+                    ? truncateIn(Zones.named(name, typing.zone()), arguments)
                     : typing.call(
                             "timezone",
                             zone,

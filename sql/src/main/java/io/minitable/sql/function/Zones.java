@@ -46,17 +46,17 @@ final class Zones {
                 "timezone('UTC', CAST(regexp_replace({0}, '\\s+$', '') AS TIMESTAMPTZ))");
         registry.expand(
                 "timezone(T, timestamptz) timestamp T=text|interval",
-                (_, arguments) -> atZone(arguments, SqlType.TIMESTAMP));
+                (typing, arguments) -> atZone(typing.zone(), arguments, SqlType.TIMESTAMP));
         registry.expand(
                 "timezone(T, timestamp) timestamptz T=text|interval",
-                (_, arguments) -> atZone(arguments, SqlType.TIMESTAMPTZ));
+                (typing, arguments) -> atZone(typing.zone(), arguments, SqlType.TIMESTAMPTZ));
     }
 
     private static String inJava(ZoneFunction conversion, Invocation call) {
         return call.fill(conversion.sql("{0}", JavaFunction.ZONE_NUMBER.sql("{1}")));
     }
 
-    private static Scalar atZone(List<Scalar> arguments, SqlType result) {
+    private static Scalar atZone(ZoneId session, List<Scalar> arguments, SqlType result) {
         Scalar zone = arguments.getFirst();
         Scalar value = arguments.getLast();
         boolean toLocal = result.is(PgType.TIMESTAMP);
@@ -64,7 +64,7 @@ final class Zones {
             return Scalars.cast(
                     Scalars.call(toLocal ? "+" : "-", Scalars.cast(value, SqlType.TIMESTAMP), zone), result);
         } else if (zone instanceof Constant(String name, var _)) {
-            return toLocal ? toLocal(value, named(name)) : toInstant(value, named(name));
+            return toLocal ? toLocal(value, named(name, session)) : toInstant(value, named(name, session));
         }
         return Scalars.call(toLocal ? "to local" : "to instant", value, Scalars.call("region name", zone));
     }
@@ -128,7 +128,7 @@ final class Zones {
     }
 
     /** A bare offset is read as POSIX does, so {@code '+03'} lies west of Greenwich. */
-    static ZoneId named(String name) {
-        return TimeZones.parseInValue(name.matches("[-+0-9:.]+") ? "UTC" + name : name);
+    static ZoneId named(String name, ZoneId session) {
+        return TimeZones.parseInValue(name.matches("[-+0-9:.]+") ? "UTC" + name : name, session);
     }
 }

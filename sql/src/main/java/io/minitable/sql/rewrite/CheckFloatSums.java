@@ -10,7 +10,6 @@ import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
@@ -19,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

@@ -110,7 +110,7 @@ final class DateTimeParser {
             if (matcher.matches()) {
                 try {
                     int month = month(matcher.group("month"), typeName, text);
-                    return new Fields(day(matcher, month), microOfDay(matcher), zone(matcher));
+                    return new Fields(day(matcher, month), microOfDay(matcher), zone(matcher, session));
                 } catch (DateTimeException outOfRange) {
                     throw BadInput.dateRange(text);
                 }
@@ -170,7 +170,7 @@ final class DateTimeParser {
         return micros;
     }
 
-    private static @Nullable ZoneId zone(Matcher matcher) {
+    private static @Nullable ZoneId zone(Matcher matcher, Clock session) {
         String sign = matcher.group("sign");
         if (sign != null) {
             int direction = sign.equals("-") ? -1 : 1;
@@ -180,7 +180,7 @@ final class DateTimeParser {
                     direction * number(matcher, "zoneSeconds"));
         }
         String name = matcher.group("zone");
-        return name == null ? null : TimeZones.parseInValue(name);
+        return name == null ? null : TimeZones.parseInValue(name, session.getZone());
     }
 
     private static int number(Matcher matcher, String group) {

@@ -5,6 +5,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,23 @@ public final class TimeZones {
             abbreviations("z 0 utc 0 gmt 0 ut 0 wet 0 west 60 bst 60 cet 60 cest 120 met 60 mest 120 eet 120 eest 180"
                     + " jst 540 kst 540 hkt 480 aest 600 aedt 660 nzst 720 nzdt 780 est -300"
                     + " edt -240 cst -360 cdt -300 mst -420 mdt -360 pst -480 pdt -420 hst -600");
+
+    /** What an abbreviation means to a session in one of these zones, which have used it themselves. */
+    private record LocalMeaning(String abbreviation, String offset, String zones) {}
+
+    private static final String CHINA = "Asia/(Shanghai|Chongqing|Chungking|Harbin|Macao|Macau|Taipei)|PRC|ROC";
+    private static final String CUBA = "America/Havana|Cuba";
+    private static final List<LocalMeaning> LOCAL_MEANINGS = List.of(
+            new LocalMeaning("cst", "+08", CHINA),
+            new LocalMeaning("cdt", "+09", CHINA),
+            new LocalMeaning("cst", "-05", CUBA),
+            new LocalMeaning("cdt", "-04", CUBA),
+            new LocalMeaning("pst", "+08", "Asia/Manila"),
+            new LocalMeaning("pdt", "+09", "Asia/Manila"),
+            new LocalMeaning("mst", "+03:31:19", "Europe/Moscow|W-SU"),
+            new LocalMeaning("bst", "-11", "America/(Adak|Atka|Nome)|US/Aleutian"),
+            new LocalMeaning("bst", "-03:19:18", "Atlantic/Bermuda"),
+            new LocalMeaning("bst", "-03:32:36", "America/La_Paz"));
 
     private TimeZones() {}
 
@@ -71,9 +89,21 @@ public final class TimeZones {
     }
 
     /** Reads a zone inside a value or after AT TIME ZONE, where CET is an offset with no summer. */
-    public static ZoneId parseInValue(String name) {
-        Integer minutes = ABBREVIATION_MINUTES.get(name.trim().toLowerCase(Locale.ROOT));
+    public static ZoneId parseInValue(String name, ZoneId session) {
+        String lower = name.trim().toLowerCase(Locale.ROOT);
+        for (LocalMeaning meaning : LOCAL_MEANINGS) {
+            if (meaning.abbreviation.equals(lower) && Regions.nameOf(session).matches(meaning.zones)) {
+                return ZoneOffset.of(meaning.offset);
+            }
+        }
+        Integer minutes = ABBREVIATION_MINUTES.get(lower);
         return minutes == null ? parse(name) : ZoneOffset.ofTotalSeconds(minutes * 60);
+    }
+
+    /** Whether the text has an abbreviation that means something else to sessions in some zones. */
+    public static boolean hasLocalMeaning(String text) {
+        return LOCAL_MEANINGS.stream()
+                .anyMatch(meaning -> text.toLowerCase(Locale.ROOT).contains(meaning.abbreviation));
     }
 
     static int seconds(String hours, @Nullable String minutes, @Nullable String seconds) {

@@ -1,6 +1,5 @@
 package io.minitable.tablet.server;
 
-import io.minitable.sql.bind.LoneTable;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -9,18 +8,13 @@ import io.minitable.core.TableSchema;
 import io.minitable.rpc.Futures;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Defaults;
-import io.minitable.sql.bind.Namespace;
-import io.minitable.sql.bind.Routine;
+import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.execute.RowExpressions;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Table;
 import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
