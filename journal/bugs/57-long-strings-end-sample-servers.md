@@ -11,9 +11,13 @@ then takes the usual way: the reserve, and after that DuckDB in its capped proce
 A hundred `max(rpad(…))` in one query ended a server too, since each derived column was bounded and their sum was not. Long derived columns now count as the query's memory, a block's may take 96 MB together,
 and only two threads at a time make one. A function that gives strings is first called for 64 rows, to learn how many fit in a reply. The dictionaries that running queries hold are bounded together, since 40 queries filled the heap with those that the cache had let go of. That costs a call or two for each block; not timed.
 
-**What is left.** In the case that showed it, on a busy machine, DuckDB had not finished after a minute, and the query ended with `53000`; both servers lived. A query that ends one server is still sent to the next: a gateway cannot tell
-that from a server that was killed, whose queries must go on.
+**The second replica.** A gateway cannot tell a server that its query has ended from one that was killed, whose queries must go on. So it still asks the other replica, but marks the query as a suspect, which
+that server runs in its capped worker process. The mark holds for the rest of the statement once a connection is lost with the query on it. A hedge has it if the first server had held the query for 250 ms, since a server that fills its heap falls silent before it ends.
+Refusing such queries would have failed those of every killed server.
 
-**Cost.** An addition for each string read; not timed.
+**What is left.** In the case that showed it, on a busy machine, DuckDB had not finished after a minute, and the query ended with `53000`; both servers lived. If some other query could still end a server, it would reach all of its shards' first choices at once, and
+a client that sends it again gets no mark. No such query is known.
 
-**Test.** `QueryMemoryTest.copiesOfALongDefaultAreCountedAsTheyAreMade` and `CrowdsTest.longColumnsThatAreDerivedOnASampleEndNoServer`.
+**Cost.** An addition for each string read. The queries that a lost server had in hand, and the hedges of long ones, run in DuckDB, which is many times slower. Neither was timed. `SampleQueryRequest` has a new field.
+
+**Test.** `QueryMemoryTest.copiesOfALongDefaultAreCountedAsTheyAreMade` and `CrowdsTest.longColumnsThatAreDerivedOnASampleEndNoServer`. `SuspectQueryTest` kills the server that has a query.

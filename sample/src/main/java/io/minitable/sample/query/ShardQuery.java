@@ -91,6 +91,9 @@ final class ShardQuery implements PageSource<ShardSession> {
         ScanExecutor.Query query =
                 engines.executor().open(rows, session.deriver(), Requester.of(request), session::throwIfCancelled);
         execution = query;
+        if (request.getIsSuspect()) {
+            return fallBack(session, fragment, rows, new Unsupported("suspect"));
+        }
         try {
             return query.despiteShortage(() -> {
                 results = engines.reuses() && !request.getNoReuse()

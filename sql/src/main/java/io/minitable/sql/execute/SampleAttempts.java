@@ -95,6 +95,7 @@ final class SampleAttempts {
                 view.requester(),
                 view.trace(),
                 weight > 1,
+                view.isSuspect(),
                 () -> {
                     crowd.accumulateAndGet(turns.slowLoad(), Math::max);
                     view.requireFresh().run();

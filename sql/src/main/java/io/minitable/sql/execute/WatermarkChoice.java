@@ -11,6 +11,7 @@ import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class WatermarkChoice {
     private final Map<Table.Stored, Rate> rates;
     private final List<Long> tableIds;
     private final QueryContext context;
+    private final AtomicBoolean isSuspect = new AtomicBoolean();
     private final ReadSettings settings;
     private final long startNanos = System.nanoTime();
     private long patienceStartNanos = startNanos;
@@ -176,6 +178,7 @@ final class WatermarkChoice {
                 context.requester(),
                 context.trace(),
                 false,
+                isSuspect,
                 () -> Freshness.now(reading, watermark, settings).requireAcceptedSince(first, settings));
     }
 

@@ -12,6 +12,7 @@ import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.TypedTerm;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.fragment.Fragments;
@@ -36,7 +37,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a partial query on one replica of each shard of a sample. */
+/**
+ * Runs a partial query on one replica of each shard of a sample. A server that was killed cannot be told from one that the query
+ * has ended, so the next replica is asked either way, but to run it in its capped worker process.
+ */
 public final class SampleFetcher {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -45,6 +49,9 @@ public final class SampleFetcher {
 
     /** So is one that answers probes but no queries. One that is merely busy is not: that would double a burst. */
     private static final Duration STALLED = Duration.ofSeconds(3);
+
+    /** A query that a server had for this long before it was hedged may be what has stopped it. */
+    private static final Duration SUSPICIOUS = Duration.ofMillis(250);
 
     /** Once the query's patience is used up, this much silence ends it. */
     private static final Duration SILENT_AT_THE_END = Duration.ofMillis(500);
@@ -223,6 +230,7 @@ public final class SampleFetcher {
                     .setQuery(query)
                     .setUser(view.requester().user())
                     .setSession(view.requester().session())
+                    .setIsSuspect(view.isSuspect().get() || isHedgeOfASuspect())
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
             running.add(new RemoteQuery(
                     server,
@@ -233,6 +241,17 @@ public final class SampleFetcher {
                                     QueryMethods.SAMPLE_QUERY,
                                     request.setQueryId(id).build()))));
             return running.getLast();
+        }
+
+        private boolean isHedgeOfASuspect() {
+            return running.stream().anyMatch(first -> first.heldFor().compareTo(SUSPICIOUS) >= 0);
+        }
+
+        private void note(MinitableException failure) {
+            failures.add(failure);
+            if (failure instanceof NoAnswerException lost && lost.mayHaveArrived()) {
+                view.isSuspect().set(true);
+            }
         }
 
         private boolean isAnsweredBy(QueryPage first) {
@@ -249,7 +268,7 @@ public final class SampleFetcher {
                 hedges.increment();
                 askNext();
             } else if (silence.compareTo(isImpatient ? SILENT_AT_THE_END : RemoteQuery.SILENCE_LIMIT) > 0) {
-                running.forEach(silent -> failures.add(silent.silenceError()));
+                running.forEach(silent -> note(silent.silenceError()));
                 throw unanswered();
             } else if (silence.compareTo(SILENT) < 0) {
                 view.requireFresh().run();
@@ -278,7 +297,7 @@ public final class SampleFetcher {
                     throw failure;
                 }
                 failovers.increment();
-                failures.add(failure);
+                note(failure);
                 return null;
             }
         }
